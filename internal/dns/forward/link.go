@@ -14,6 +14,8 @@ const (
 	// While updates wait, a link is probed after a silence of twice its latency, within these bounds. Most updates then need no probe.
 	minSilence, maxSilence = 100 * time.Millisecond, 300 * time.Millisecond
 	idleProbeInterval      = 10 * time.Second
+	// recoveryProbeInterval applies to a server without a quorum, which gets no updates that would show its recovery.
+	recoveryProbeInterval = time.Second
 	// A link is silent once its probe has taken silenceSlack more than twice the shortest round trip, and fails at failureSlack more.
 	silenceSlack, failureSlack = 100 * time.Millisecond, time.Second
 	// connectTimeout covers a TLS handshake between distant sites.
@@ -146,6 +148,7 @@ func (l *link) probe(ctx context.Context) (hasAnswered bool) {
 func (l *link) recordHealth(response timedResponse) {
 	l.isSlow.Store(response.IsSlow)
 	if !l.lacksQuorum.Swap(response.LacksQuorum) && response.LacksQuorum {
+		signal(l.called)
 		l.setResponsive(false)
 		l.setResponsive(true)
 	}
@@ -175,6 +178,8 @@ func (l *link) waitUntilProbeIsDue(ctx context.Context) bool {
 		interval, called := idleProbeInterval, l.called
 		if l.pendingCount.Load() > 0 {
 			interval, called = l.getSilenceLimit(), nil
+		} else if l.lacksQuorum.Load() {
+			interval = recoveryProbeInterval
 		}
 		// The silence counts from the last response, or from the first update after an idle time.
 		dueAt := l.lastReading.Load().receivedAt
@@ -252,9 +257,9 @@ type clockReading struct {
 	receivedAt time.Time
 }
 
-// estimateServerTime returns the earliest possible time on the server's clock at the local instant now.
-func (r *clockReading) estimateServerTime(now time.Time) int64 {
-	return r.serverTime + int64(now.Sub(r.receivedAt))
+// estimateServerTime returns the earliest possible time on the server's clock at the local instant.
+func (r *clockReading) estimateServerTime(instant time.Time) int64 {
+	return r.serverTime + int64(instant.Sub(r.receivedAt))
 }
 
 // convertTime returns the earliest possible time on the server's clock for a time on this process's clock, both in Unix nanoseconds.

@@ -125,7 +125,7 @@ func TestSessionsAvoidAFaultyServer(t *testing.T) {
 				require.NotContains(t, counts, kv.ServerID(faultyServer))
 				require.Len(t, counts, kv.GroupSize-1)
 				core.fault.Store(nil)
-				time.Sleep(idleProbeInterval + time.Second)
+				time.Sleep(2 * time.Second)
 				require.Contains(t, countSessions(t, client), kv.ServerID(faultyServer))
 			})
 		})

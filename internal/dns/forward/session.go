@@ -65,7 +65,7 @@ func (l *link) confirmResponsive(ctx context.Context) bool {
 
 // ConvertTime returns the earliest possible time on the server's clock for localTime, in Unix nanoseconds.
 func (s *Session) ConvertTime(localTime time.Time) int64 {
-	return s.link.convertTime(localTime.UnixNano())
+	return s.link.lastReading.Load().estimateServerTime(localTime)
 }
 
 // Call runs method on the server of session. Its error wraps ErrResponseLost, unless the handler has not started.
