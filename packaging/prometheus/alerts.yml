@@ -127,6 +127,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the reads in cell {{ $labels.cell }} meet a pending key, and take a round trip to the core."
+      - alert: StripednsCoreClockWrong
+        expr: sum(stripedns_cell_core_links_avoided{reason="clock"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of a server of the core differs from the others by over 10 s, so it may reject TSIG signatures."
 
   - name: stripedns-lookups
     rules:

@@ -3,7 +3,9 @@ package cells_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +115,53 @@ func TestACellRefusesTransfersAndRelaysNotify(t *testing.T) {
 	primary.Run("zone", "notify", origin, server.DNS)
 	primary.Gateways[0].SetRecords(origin, "www.example. 300 A 192.0.2.7")
 	server.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.7")
+}
+
+// A cell answers these routes itself. TestEveryRouteGivesTheSameResultThroughACell of package httpapi covers those that it forwards.
+func TestACellDescribesTheClusterAsTheCoreDoes(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	// A value names the field that is compared, because others depend on the time. An empty one compares all.
+	for path, field := range map[string]string{
+		"status": "healthy", "locate?name=www.example.": "", "certificates": "certificates", "rules": "", "top": "front_end_count",
+		"plan?change=" + url.QueryEscape(`{"action": "drain_cells", "cells": ["cell1"], "force": true}`): "",
+	} {
+		harness.WaitUntil(t, path+" is the same", func() error {
+			var values []any
+			for _, server := range []*harness.Process{cluster.Nodes[0], cluster.Cells[0][0]} {
+				code, body := sendRequest(cluster, server, http.MethodGet, "/api/v1/cluster/"+path, "")
+				if code != http.StatusOK {
+					return fmt.Errorf("status %d: %s", code, body)
+				}
+				if fields := decodeJSON[map[string]any](t, body); field == "" {
+					values = append(values, fields)
+				} else {
+					require.Contains(t, fields, field)
+					values = append(values, fields[field])
+				}
+			}
+			if !reflect.DeepEqual(values[0], values[1]) {
+				return fmt.Errorf("the cell returns %v, expected %v", values[1], values[0])
+			}
+			return nil
+		})
+	}
+}
+
+func TestACellLearnsWhichServersOfTheCoreLackAQuorum(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	server := cluster.Cells[0][0]
+	waitForAvoidedLinks := func(expected float64) {
+		harness.WaitUntil(t, fmt.Sprint(expected, " links are avoided"), func() error {
+			// Each request probes a server. This one needs no quorum, so it succeeds at an avoided server too.
+			code, body := sendRequest(cluster, server, http.MethodGet, "/api", "")
+			if actual := server.ReadMetric("stripedns_cell_core_links_avoided"); actual != expected || code != http.StatusOK {
+				return fmt.Errorf("%v links are avoided, and the status is %d: %s", actual, code, body)
+			}
+			return nil
+		})
+	}
+	harness.KillAll(cluster.Domains(0, 1, 2)...)
+	waitForAvoidedLinks(2)
+	applyToAll(cluster.Domains(0, 1, 2), restart)
+	waitForAvoidedLinks(0)
 }

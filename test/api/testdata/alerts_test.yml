@@ -119,3 +119,15 @@ tests:
           - {labels: '{alertname="StripednsCellGroupAtRisk"}', value: 1}
           - {labels: '{alertname="StripednsCellLagging"}', value: 1}
           - {labels: '{alertname="StripednsCellPendingReads"}', value: 1}
+  # A cell avoids one server of the core for its quorum, and after 10 minutes another for its clock.
+  - interval: 30s
+    input_series:
+      - {series: 'stripedns_cell_core_links_avoided{instance="1",reason="quorum"}', values: 1x40}
+      - {series: 'stripedns_cell_core_links_avoided{instance="1",reason="clock"}', values: 0x20 1x19}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="StripednsCoreClockWrong"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="StripednsCoreClockWrong",alertstate="firing"})
+        eval_time: 19m
+        exp_samples: [{labels: '{}', value: 1}]
