@@ -108,8 +108,10 @@ func newCellFixture(t *testing.T) *cellFixture {
 	return f
 }
 
+var generatedLabel = strings.Repeat("d", 55)
+
 func formatNewZone(name string, delegationCount int) string {
-	text := fmt.Sprintf("$TTL 60\n@ SOA ns.invalid. h 1 2 3 4 5\n@ NS ns.invalid.\n$GENERATE 1-%d %s$ NS %[2]s.%[2]s.%[2]s.invalid.\n", delegationCount, strings.Repeat("d", 55))
+	text := fmt.Sprintf("$TTL 60\n@ SOA ns.invalid. h 1 2 3 4 5\n@ NS ns.invalid.\n$GENERATE 1-%d %s$ NS %[2]s.%[2]s.%[2]s.invalid.\n", delegationCount, generatedLabel)
 	return string(testutil.RequireValue(json.Marshal(map[string]string{"name": name, "zone": text})))
 }
 
@@ -180,9 +182,9 @@ func TestEveryRouteGivesTheSameResultThroughACell(t *testing.T) {
 	directTokens, cellTokens := createTokens(direct.core), createTokens(cell.fixture)
 	calledPatterns, maxSize := map[string]bool{}, 0
 	for _, call := range listRouteCalls() {
-		expected := serialPattern.ReplaceAllString(directTokens[call.token].expectStatus(call.expectedStatus, call.method, call.path, call.body), "$1$2")
-		actual := serialPattern.ReplaceAllString(cellTokens[call.token].expectStatus(call.expectedStatus, call.method, call.path, call.body), "$1$2")
-		if maxSize = max(maxSize, len(actual)); sortLines(actual) != sortLines(expected) {
+		expected := directTokens[call.token].expectStatus(call.expectedStatus, call.method, call.path, call.body)
+		actual := cellTokens[call.token].expectStatus(call.expectedStatus, call.method, call.path, call.body)
+		if maxSize = max(maxSize, len(actual)); normalizeBody(actual) != normalizeBody(expected) {
 			t.Errorf("%s %s: body %.500q through the cell, expected %.500q", call.method, call.path, actual, expected)
 		}
 		_, pattern := cell.cell.mux.Handler(httptest.NewRequest(call.method, call.path, nil))
@@ -201,9 +203,15 @@ func TestEveryRouteGivesTheSameResultThroughACell(t *testing.T) {
 	requireNoStreams(t, cell)
 }
 
-// sortLines removes the order of the RRsets, which depends on the shards of a cluster.
-func sortLines(text string) string {
+// normalizeBody removes the matches of serialPattern, and the order of the RRsets, which depends on the shards of a cluster.
+func normalizeBody(text string) string {
 	lines := strings.Split(strings.ReplaceAll(strings.Replace(text, `"rrsets":[`, "\n", 1), "\n,", "\n"), "\n")
+	for index, line := range lines {
+		// The pattern is too slow for the generated records.
+		if !strings.Contains(line, generatedLabel) {
+			lines[index] = serialPattern.ReplaceAllString(line, "$1$2")
+		}
+	}
 	slices.Sort(lines)
 	return strings.Join(lines, "\n")
 }
