@@ -41,11 +41,12 @@ func (j *importJob) acceptRisks(ctx context.Context, content *zonefile.Zone) (de
 	}
 	compared, err := j.compareWithServed(ctx, content)
 	if err != nil {
-		return 0, accept(hideOutcome("the input cannot be compared with the served zone", err))
+		return 0, accept(hideOutcome("the input cannot be compared with the served zone", err), j.checkKeyContinuity(ctx, content))
 	}
 	deletedCount, servedCount := compared.countDeleted()
 	return deletedCount, accept(j.checkOutdatedExport(compared), j.checkRepeatedSerial(ctx, content, compared),
-		errors.Join(compared.checkUnterminated(), j.checkReduction(deletedCount, servedCount)), j.checkInputDS(ctx, compared))
+		errors.Join(compared.checkUnterminated(), j.checkReduction(deletedCount, servedCount)), j.checkInputDS(ctx, compared),
+		j.checkKeyContinuity(ctx, content))
 }
 
 func (j *importJob) checkExportEnd() error {
