@@ -32,6 +32,9 @@ Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE
 appears only when the backup is complete. If a shard, a zone or a key cannot be
 read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.
 
+--replace keeps the earlier archive as ARCHIVE.TIME if that has a zone which was
+deleted since, or if its zones are unknown.
+
 ARCHIVE "-" is standard output, which is complete only if the exit code is 0.`,
 		Example: "  stripedns backup --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
@@ -54,7 +57,15 @@ ARCHIVE "-" is standard output, which is complete only if the exit code is 0.`,
 			}
 		}
 		var summary backup.Summary
-		destination, err := writeArchive(arguments[0], *mayReplace, func() bool { return len(describeOmissions(gaps, summary)) > 0 }, func(file io.Writer) error {
+		keepEarlier := func(path string) error {
+			keptPath, reason, err := summary.KeepEarlierArchive(path, encryption.listIdentities())
+			if keptPath != "" {
+				printMessage("kept the earlier archive as %s, because %s", keptPath, reason)
+			}
+			return err
+		}
+		isIncomplete := func() bool { return len(describeOmissions(gaps, summary)) > 0 }
+		destination, err := writeArchive(arguments[0], *mayReplace, isIncomplete, keepEarlier, func(file io.Writer) error {
 			return backup.Encrypt(file, encryption.recipients, func(output io.Writer) (err error) {
 				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, gaps, output)
 				return err
@@ -81,7 +92,10 @@ ARCHIVE "-" is standard output, which is complete only if the exit code is 0.`,
 }
 
 // writeArchive calls write with standard output or a file, and returns its name. isIncomplete may change during write.
-func writeArchive(path string, mayReplace bool, isIncomplete func() bool, write func(io.Writer) error) (destination string, err error) {
+// keepEarlier precedes the replacement of a file.
+func writeArchive(
+	path string, mayReplace bool, isIncomplete func() bool, keepEarlier func(path string) error, write func(io.Writer) error,
+) (destination string, err error) {
 	if path == backup.StandardStream {
 		if term.IsTerminal(int(os.Stdout.Fd())) {
 			return "", errors.New("standard output is a terminal, expected a file or a pipe for the archive")
@@ -101,6 +115,9 @@ func writeArchive(path string, mayReplace bool, isIncomplete func() bool, write 
 	}
 	err = secretfile.Create(getPath(), mayReplace, func(file io.Writer) (string, error) {
 		err := write(file)
+		if err == nil && mayReplace {
+			err = keepEarlier(getPath())
+		}
 		return getPath(), err
 	})
 	return getPath(), err

@@ -39,6 +39,7 @@ func addEncryptionFlags(command *cobra.Command) func(*admin.Session) (backupEncr
 			if err != nil {
 				return backupEncryption{}, fmt.Errorf("--recipient: %w", err)
 			}
+			recipients[0] = backup.ListZonesInHeader(recipients[0], session.Catalog.GetState())
 			return backupEncryption{recipients: recipients, description: "encrypted to " + admin.FormatCount(len(recipients), "recipient")}, nil
 		}
 		path := getSecretPath(session)
@@ -49,6 +50,14 @@ func addEncryptionFlags(command *cobra.Command) func(*admin.Session) (backupEncr
 		recipient, err := backup.MakeRecipient(&secret)
 		return backupEncryption{[]age.Recipient{recipient}, "encrypted with " + path + ", without which it cannot be restored", &secret}, err
 	}
+}
+
+// listIdentities returns those that open the earlier archives which were made in the same way.
+func (e backupEncryption) listIdentities() []age.Identity {
+	if e.secret == nil {
+		return nil
+	}
+	return backup.MakeIdentities(e.secret)
 }
 
 // addDecryptionFlags returns a function that sets the Identities and the SigningSecret of options.

@@ -134,3 +134,42 @@ func TestBackupWithoutTheMetadataGroupHasTheWithheldKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(manifest), key.Secret)
 }
+
+func TestBackupKeepsTheOnlyArchiveOfADeletedZone(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{})
+	identity, err := age.GenerateHybridIdentity()
+	require.NoError(t, err)
+	identityPath, zonePath := harness.WriteFile(t, "identity", identity.String()), harness.WriteFile(t, "example.zone", harness.ExampleZone)
+	for index, flags := range [][]string{nil, {"--unencrypted"}, {"--recipient", identity.Recipient().String()}} {
+		path := filepath.Join(t.TempDir(), "backup.age")
+		replaceArchive := func() (keptPaths []string) {
+			cluster.Run(append([]string{"backup", "--replace", path}, flags...)...)
+			keptPaths, err := filepath.Glob(path + ".*")
+			require.NoError(t, err)
+			return keptPaths
+		}
+		require.Empty(t, replaceArchive())
+		cluster.Run("zone", "import", zonePath)
+		cluster.Nodes[0].SetRecords("example.", fmt.Sprint("www.example. 60 A 192.0.2.", index))
+		require.Empty(t, replaceArchive(), "%v after a new zone", flags)
+		require.Empty(t, replaceArchive(), "%v without a change", flags)
+		cluster.Run("zone", "delete", "--force", "example.")
+		keptPaths := replaceArchive()
+		require.Len(t, keptPaths, 1, flags)
+		require.Equal(t, keptPaths, replaceArchive())
+		cluster.Run("restore", "--zone", "example.", "--identity", identityPath, keptPaths[0])
+		cluster.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, fmt.Sprint("192.0.2.", index))
+		cluster.Run("zone", "delete", "--force", "example.")
+	}
+
+	path := filepath.Join(t.TempDir(), "backup.age")
+	cluster.Run("zone", "import", zonePath)
+	cluster.Run("zone", "sign", "example.")
+	cluster.Run("backup", path)
+	cluster.Run("zone", "delete", "--force", "example.")
+	cluster.Run("zone", "import", zonePath)
+	require.Contains(t, cluster.Execute("backup", "--replace", path).Stderr, "was deleted since", "a placeholder does not stand for a signed zone")
+
+	foreignPath := harness.WriteFile(t, "backup.age", "age-encryption.org/v1\n")
+	require.Contains(t, cluster.Execute("backup", "--replace", foreignPath).Stderr, "kept the earlier archive as "+foreignPath+".")
+}

@@ -72,7 +72,7 @@ func startDeployment(t *testing.T) (*harness.Cluster, *addressPlan) {
 	created, moved := filepath.Join(t.TempDir(), "created"), filepath.Join(t.TempDir(), "moved")
 	arguments := []string{"init", "--dir", created, harness.WriteFile(t, "inventory.toml", inventory)}
 	harness.Run(t, arguments...)
-	expectFailure(t, harness.Execute(t, "", arguments...), 1, "already exists")
+	expectFailure(t, harness.Execute(t, "", arguments...), 1, "without which the backups of that cluster cannot be restored")
 	require.NoError(t, os.Rename(created, moved))
 	harness.Run(t, "config", "check", "--config", moved+"/node1/config.toml")
 	expectFailure(t, harness.Execute(t, "", "server", "--config", moved+"/gateway1/config.toml"), 1, "run it with `stripedns gateway`")

@@ -108,7 +108,8 @@ type Summary struct {
 	Omissions []string
 
 	// sealedKeys has one private key of each zone.
-	sealedKeys []signer.SealedKey
+	sealedKeys   []signer.SealedKey
+	fingerprints []zoneFingerprint
 }
 
 func (s Summary) String() string {
@@ -202,6 +203,7 @@ func Write(
 	slices.Sort(w.contents.Omissions)
 	w.contents.ReceiptExpiry, w.contents.StorageFormat = cluster.Catalog.GetReceiptExpiry(), state.GetStoredFormat()
 	w.summary.ZoneCount, w.summary.CredentialCount, w.summary.Omissions = len(w.contents.Zones), len(w.contents.Credentials), w.contents.Omissions
+	w.summary.fingerprints = w.contents.listFingerprints()
 	return w.summary, cmp.Or(ctx.Err(), w.finish(readTime(ctx)))
 }
 

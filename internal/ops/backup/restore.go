@@ -150,19 +150,23 @@ func (r *restoration) storeCredential(ctx context.Context, saved access.Credenti
 	}
 }
 
-func (r *restoration) readManifest(archive *zip.Reader) error {
+func readManifest(archive *zip.Reader) (contents manifest, err error) {
 	file, err := archive.Open(manifestName)
 	if err != nil {
-		return err
+		return contents, err
 	}
 	defer file.Close()
 	// The checksum is verified only at the end of the file.
 	encoded, err := io.ReadAll(io.LimitReader(file, maxManifestSize))
-	if err != nil {
-		return err
+	if err == nil {
+		err = json.Unmarshal(encoded, &contents)
 	}
+	return contents, err
+}
+
+func (r *restoration) readManifest(archive *zip.Reader) (err error) {
 	contents := &r.contents
-	if err := json.Unmarshal(encoded, contents); err != nil {
+	if *contents, err = readManifest(archive); err != nil {
 		return err
 	}
 	if contents.Format != formatVersion {

@@ -63,6 +63,10 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	clusterPath, authorityPath := filepath.Join(directory, clusterFileName), filepath.Join(directory, AuthorityFileName)
 	secretPath := filepath.Join(directory, SigningSecretFileName)
 	paths := []string{clusterPath, authorityPath, secretPath}
+	if checkAbsent(paths...) != nil {
+		return nil, fmt.Errorf("%s already exists with the files of a cluster: choose another directory, or rename this one, and keep its %s, "+
+			"without which the backups of that cluster cannot be restored", directory, SigningSecretFileName)
+	}
 	for _, planned := range processes {
 		paths = append(paths, planned.getDirectory(directory))
 	}
