@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,11 +19,15 @@ const (
 	cellProbeInterval = time.Second
 	// cellProbeTimeout leaves time for the front end's own probe within the second that a load balancer waits.
 	cellProbeTimeout = 200 * time.Millisecond
+	// maxFailedShardShare is the share of the shards that a ready server may be unable to give stale answers for.
+	maxFailedShardShare = 0.25
 )
 
 // cellReadiness withdraws a cell server whose group is not filled. Its lookups would succeed, but only by reading the core.
 type cellReadiness struct {
 	process *process
+	// hasExpired is query.Cluster.HasExpired.
+	hasExpired func(kv.ZoneID) bool
 
 	mutex     sync.Mutex // guards the fields below
 	checkedAt time.Time
@@ -48,7 +53,8 @@ func (r *cellReadiness) probeGroups(ctx context.Context) error {
 		return fmt.Errorf("this server or its cell %q is drained", p.config.Cell)
 	}
 	if snapshot := p.stale.active.Load(); snapshot != nil {
-		return cmp.Or(snapshot.checkSignatures(p.stale.now()), p.probeSnapshot(ctx))
+		// The probe can bring a newer catalog.
+		return cmp.Or(p.probeSnapshot(ctx), snapshot.checkZones(p.session.Catalog.GetState(), p.stale.now(), r.hasExpired))
 	}
 	groups := p.listOwnCellGroups()
 	if len(groups) == 0 {
@@ -61,14 +67,24 @@ func (r *cellReadiness) probeGroups(ctx context.Context) error {
 	return probes.Wait()
 }
 
-// probeSnapshot is probeCellGroup for stale answers. It reads each shard of the server's groups, and the catalog that their lookups need.
+// probeSnapshot reads every shard as a stale lookup would, because nothing stands in for a group of the snapshot.
 func (p *process) probeSnapshot(ctx context.Context) error {
-	results, err := p.session.Reads.ReadAsLookup(ctx, p.listProbeKeys(kv.ProbeZone)...)
-	for index := 0; index < len(results) && err == nil; index++ {
-		_, err = p.session.Catalog.WaitForVersion(ctx, results[index].CatalogVersion)
+	shardCount := p.session.Routes.GetShardCount()
+	var probes sync.WaitGroup
+	var failedCount atomic.Int64
+	for index := range shardCount {
+		probes.Go(func() {
+			results, err := p.session.Reads.ReadAsLookup(ctx, kv.MakeShardKey(kv.ProbeZone, kv.ShardID(index+1), shardCount, 0))
+			if err == nil {
+				_, err = p.session.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)
+			}
+			if err != nil {
+				failedCount.Add(1)
+			}
+		})
 	}
-	if err != nil {
-		return fmt.Errorf("the groups of this server give no stale answers: %w", err)
+	if probes.Wait(); float64(failedCount.Load()) > maxFailedShardShare*float64(shardCount) {
+		return fmt.Errorf("%d of %d shards give no stale answers", failedCount.Load(), shardCount)
 	}
 	return nil
 }

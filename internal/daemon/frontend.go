@@ -91,7 +91,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	session.Catalog.GetCache().Subscribe(func(state *catalog.State) { f.dns.SetNSID(p.getIdentity(state)) })
 	checkReady := f.dns.CheckReady
 	if cell != nil {
-		readiness := &cellReadiness{process: p}
+		readiness := &cellReadiness{process: p, hasExpired: expiries.HasExpired}
 		checkReady = func() error { return cmp.Or(f.dns.CheckReady(), readiness.checkReady()) }
 	} else if p.config.IsCoreServer() {
 		p.serveCells(f)

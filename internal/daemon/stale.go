@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -87,30 +86,23 @@ func (m *staleMode) run(ctx context.Context, p *process) {
 	}
 }
 
-// probeCurrentRead reads a random shard as a current lookup would. While the lease lasts, the cell would answer that, so it reads the core.
+// probeCurrentRead reads a random shard of the server's groups as a current lookup would. While the lease lasts, the cell would answer
+// that, so it reads a key that only the core has.
 func (m *staleMode) probeCurrentRead(ctx context.Context, p *process, hasLease bool) {
-	keys := p.listProbeKeys(kv.ProbeZone)
-	if hasLease {
-		keys = p.listProbeKeys(kv.ProbeZone.GetChangelogZone())
-	}
-	if len(keys) == 0 {
+	groups, zone := p.listOwnCellGroups(), kv.ProbeZone
+	if len(groups) == 0 {
 		return
 	}
+	if hasLease {
+		zone = zone.GetChangelogZone()
+	}
+	group := groups[rand.IntN(len(groups))]
+	key := kv.MakeShardKey(zone, group.First+kv.ShardID(rand.IntN(group.CountShards())), p.session.Routes.GetShardCount(), 0)
 	ctx, cancel := context.WithTimeout(ctx, currentReadValidity)
 	defer cancel()
-	if _, err := p.session.Read(ctx, keys[rand.IntN(len(keys))]); err == nil {
+	if _, err := p.session.Read(ctx, key); err == nil {
 		m.currentUntil.Store(int64(m.now() + currentReadValidity))
 	}
-}
-
-// listProbeKeys returns a random key of zone in each shard of the server's groups.
-func (p *process) listProbeKeys(zone kv.ZoneID) (keys []kv.Key) {
-	for _, group := range p.listOwnCellGroups() {
-		for shard := range group.VisitShards {
-			keys = append(keys, kv.MakeShardKey(zone, shard, p.session.Routes.GetShardCount(), rand.Uint64()))
-		}
-	}
-	return keys
 }
 
 func (m *staleMode) recordRejection(peer pki.Identity) {
@@ -128,14 +120,4 @@ func (m *staleMode) isRejected() bool {
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.rejectedAt, func(_ kv.ServerID, rejectedAt time.Duration) bool { return m.now()-rejectedAt > rejectionValidity })
 	return len(m.rejectedAt) >= kv.Quorum
-}
-
-// checkSignatures fails once signatures that the cluster would have renewed may have expired. Each had half of its validity left.
-func (s *staleSnapshot) checkSignatures(now time.Duration) error {
-	for served := range s.state.VisitZones {
-		if served.Signing != nil && now-s.expiry > time.Duration(served.Signing.Policy.ValiditySeconds)*time.Second/2 {
-			return fmt.Errorf("the stale answers of zone %s are older than half of its signature validity", served.Name)
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
@@ -115,6 +116,25 @@ func (s *staleSnapshot) hasZone(id kv.ZoneID) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.state.ListPendingChanges(), func(change *catalog.PendingChange) bool { return change.Zone != nil && change.Zone.ID == id })
+}
+
+// checkZones fails once the snapshot has lost a zone that a current site may serve. state is the server's present catalog.
+func (s *staleSnapshot) checkZones(state *catalog.State, now time.Duration, hasExpired func(kv.ZoneID) bool) error {
+	if changes := state.ListPendingChanges(); len(changes) > 0 {
+		return fmt.Errorf("zone %s gets no stale answers: only the core knows the outcome of its pending change", changes[0].Name)
+	}
+	for served := range state.VisitZones {
+		switch {
+		case !s.hasZone(served.ID):
+			return fmt.Errorf("zone %s gets no stale answers: it was imported after the last lease", served.Name)
+		case hasExpired(served.ID):
+			return fmt.Errorf("zone %s gets no stale answers: %w", served.Name, catalog.ErrZoneExpired)
+		case served.Signing != nil && now-s.expiry > time.Duration(served.Signing.Policy.ValiditySeconds)*time.Second/2:
+			// Each signature had at least that much left.
+			return fmt.Errorf("the stale answers of zone %s are older than half of its signature validity", served.Name)
+		}
+	}
+	return nil
 }
 
 // getRemainingLease returns the time until the last recorded lease expires, which is negative afterwards.

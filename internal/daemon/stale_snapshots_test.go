@@ -9,6 +9,8 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
@@ -88,4 +90,17 @@ func TestDrainedServerHasNoSnapshot(t *testing.T) {
 	f.state.Cells[0].Groups = slices.Delete(f.state.Cells[0].Groups, 0, 1)
 	f.record(f.state)
 	require.Zero(t, f.chooseSnapshot().id)
+}
+
+func TestSnapshotThatHasLostAZoneIsNotReady(t *testing.T) {
+	const zoneText = "$ORIGIN example.\n@ 60 SOA ns. admin. 1 1 1 1 1\n@ NS ns.\n"
+	process := querytest.NewCluster(t, zoneText)
+	process.Sign("example.", dnssec.NSEC3)
+	snapshot, isCurrent := staleSnapshot{state: process.Catalog.GetState()}, func(kv.ZoneID) bool { return false }
+	halfValidity := time.Duration(snapshot.state.ListZones()[0].Signing.Policy.ValiditySeconds) * time.Second / 2
+	require.NoError(t, snapshot.checkZones(snapshot.state, halfValidity, isCurrent))
+	require.ErrorContains(t, snapshot.checkZones(snapshot.state, halfValidity+time.Second, isCurrent), "signature validity")
+	require.ErrorIs(t, snapshot.checkZones(snapshot.state, 0, func(kv.ZoneID) bool { return true }), catalog.ErrZoneExpired)
+	process.Sign("example.", dnssec.NSEC)
+	require.ErrorContains(t, snapshot.checkZones(process.Catalog.GetState(), 0, isCurrent), "imported after the last lease")
 }
