@@ -46,7 +46,7 @@ func (w *worker) screenQuery(e *exchange) bool {
 		action = rules.Apply(&sample.Query)
 	}
 	if isSampled {
-		w.addSample(sample, float64(weight), action != "")
+		w.addSample(w.sampler, sample, float64(weight), action != "")
 	}
 	if action != "" {
 		w.blockQuery(e, action)
@@ -75,19 +75,20 @@ func (s *Server) measureApex(name []byte) int {
 	return 0
 }
 
-func (w *worker) addSample(sample *querystats.Sample, weight float64, isRefused bool) {
+func (w *worker) addSample(sampler *querystats.Sampler, sample *querystats.Sample, weight float64, isRefused bool) {
 	sample.ApexSize, sample.Weight, sample.IsRefused = w.server.measureApex(sample.Name), weight, isRefused
-	w.sampler.AddSample(sample, w.driver.GetTime())
+	sampler.AddSample(sample, w.driver.GetTime())
 }
 
 // countKernelDrops adds a sample of the kernel filter's drops to the statistics.
 func (w *worker) countKernelDrops(drops []kernelfilter.DropSample) {
 	for _, drop := range drops {
 		w.sampler.CountOutcome(drop.Client, drop.Verdict == admission.UnknownSource, classifyRefusal(drop.Verdict), drop.Weight)
-		if w.sampler.CountQuery() {
-			w.addSample(&querystats.Sample{Query: rule.Query{Client: drop.Client, Name: drop.Name, Type: drop.Type}}, float64(drop.Weight), true)
+		if w.dropSampler.CountQuery() {
+			w.addSample(w.dropSampler, &querystats.Sample{Query: rule.Query{Client: drop.Client, Name: drop.Name, Type: drop.Type}}, float64(drop.Weight), true)
 		}
 	}
+	w.dropSampler.Adjust(w.driver.GetTime())
 }
 
 func (w *worker) blockQuery(e *exchange, action rule.Action) {

@@ -3,6 +3,7 @@ package listener
 import (
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/rule"
 	"github.com/stripedns/stripedns/internal/dns/tap"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
@@ -94,5 +96,30 @@ func TestDnstapChangesItsCollectorWhileServing(t *testing.T) {
 		}
 		require.Equal(t, query, logged.GetMessage().GetQueryMessage())
 		require.NoError(t, conn.Close())
+	}
+}
+
+// The worker samples few of its own queries, because it has very many.
+func TestKernelSamplesAreNotThinnedWithTheQueriesOfTheWorker(t *testing.T) {
+	const networkCount, weight = 20, 1000
+	f := startServer(t, Config{})
+	var drops []kernelfilter.DropSample
+	for index := range byte(networkCount) {
+		drops = append(drops, kernelfilter.DropSample{Client: netip.AddrFrom4([4]byte{198, 18, index, 1}), Name: []byte{0}, Type: dns.TypeA, Weight: weight})
+	}
+	w := f.workers[0]
+	w.driver.RunBatch(func() {
+		now := time.Now()
+		w.sampler.Adjust(now)
+		for range 1_000_000 {
+			w.sampler.CountQuery()
+		}
+		w.sampler.Adjust(now.Add(time.Second))
+		w.countKernelDrops(drops)
+	})
+	top := f.GetTop()
+	require.Len(t, top.Networks, networkCount)
+	for network, rate := range top.Networks {
+		require.InEpsilon(t, top.QueriesPerSecond/networkCount, rate, 0.01, network)
 	}
 }

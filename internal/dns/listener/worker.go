@@ -25,9 +25,10 @@ type worker struct {
 	gate       *admission.Gate
 	zoneCounts zoneCounts
 	counters   workerCounters
-	sampler    *querystats.Sampler
-	sample     querystats.Sample
-	yielder    *sched.Yielder
+	// dropSampler takes the samples of the kernel filter, which are far fewer than the queries of sampler.
+	sampler, dropSampler *querystats.Sampler
+	sample               querystats.Sample
+	yielder              *sched.Yielder
 	// streamTurn is held by the one TCP connection that competes with the UDP sockets for the worker.
 	streamTurn chan struct{}
 	sampledAt  time.Time
@@ -52,7 +53,10 @@ type worker struct {
 }
 
 func newWorker(server *Server) (*worker, error) {
-	w := &worker{server: server, gate: server.policy.NewGate(), sampler: server.queryStats.NewSampler(), streamTurn: make(chan struct{}, 1)}
+	w := &worker{
+		server: server, gate: server.policy.NewGate(), streamTurn: make(chan struct{}, 1),
+		sampler: server.queryStats.NewSampler(), dropSampler: server.queryStats.NewSampler(),
+	}
 	w.admit = w.admitLookup
 	var err error
 	if w.yielder, err = sched.New(); err != nil {
