@@ -49,8 +49,8 @@ groups:
       - record: zone_month:stripedns_dns_udp_answers_in_time:ratio
         expr: >-
           round(sum by (zone, month) (sum_over_time(zone:stripedns_answers_in_time:increase1m{transport="udp"}[62d])))
-          / (zone_month:stripedns_dns_udp_queries_responded:total > 0)
+          / (zone_month:stripedns_dns_udp_queries_received:total > 0)
       - record: zone_month:stripedns_dns_tcp_answers_in_time:ratio
         expr: >-
           round(sum by (zone, month) (sum_over_time(zone:stripedns_answers_in_time:increase1m{transport!="udp"}[62d])))
-          / (zone_month:stripedns_dns_tcp_queries_responded:total > 0)
+          / (zone_month:stripedns_dns_tcp_queries_received:total > 0)

@@ -132,7 +132,7 @@ func (s *Server) writeZoneMetrics(out metrics.Writer) {
 
 type channelFamilies struct{ requests, responses, durations metrics.Family }
 
-// write includes the usual series while they are 0, because a rate misses the increase that creates a series.
+// write includes every series while it is 0, because a rate misses the increase that creates a series.
 func (f *channelFamilies) write(zone string, traffic *zoneTraffic, transport int) {
 	for family, channel := range traffic.channels[transport] {
 		f.requests.WriteCounter(channel.requestCount, zone, transportLabels[transport], familyLabels[family])
@@ -141,9 +141,7 @@ func (f *channelFamilies) write(zone string, traffic *zoneTraffic, transport int
 			if rcode != otherRcode {
 				label = dns.RcodeToString[rcode]
 			}
-			if count > 0 || rcode == dns.RcodeSuccess || rcode == dns.RcodeNameError || rcode == dns.RcodeServerFailure {
-				f.responses.WriteCounter(count, zone, transportLabels[transport], familyLabels[family], label)
-			}
+			f.responses.WriteCounter(count, zone, transportLabels[transport], familyLabels[family], label)
 		}
 	}
 	times, buckets, count := &traffic.times[transport], map[float64]uint64{}, uint64(0)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
@@ -134,4 +135,13 @@ func BenchmarkZoneCounters(b *testing.B) {
 			w.countOutcome(e, response)
 		}
 	})
+}
+
+func TestEveryRcodeHasASeriesBeforeItsFirstResponse(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics.NewCollector(startServer(t, Config{}).Server))
+	count, err := testutil.GatherAndCount(registry, "stripedns_dns_zone_responses_total")
+	require.NoError(t, err)
+	// The zone "other" has UDP and TCP.
+	require.Equal(t, 2*len(familyLabels)*(otherRcode+1), count)
 }

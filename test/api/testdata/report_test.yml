@@ -16,6 +16,7 @@ tests:
       - {series: 'stripedns_dns_zone_responses_total{zone="example.",transport="tcp",family="ipv4",rcode="NOERROR"}', values: 0x9 0+30x100 3000x20}
       - {series: 'stripedns_dns_zone_responses_total{zone="example.",transport="tls",family="ipv4",rcode="NXDOMAIN"}', values: 0x9 0+10x100 1000x20}
       - {series: 'stripedns_dns_zone_response_duration_seconds_bucket{zone="example.",transport="udp",le="0.5"}', values: 0x9 0+960x100 96000x20}
+      - {series: 'stripedns_dns_zone_response_duration_seconds_bucket{zone="test.",transport="udp",le="0.5"}', values: 0x130}
       - {series: 'stripedns_dns_zone_response_duration_seconds_bucket{zone="example.",transport="udp",le="1.5"}', values: 0x9 0+990x100 99000x20}
       - {series: 'stripedns_dns_zone_response_duration_seconds_bucket{zone="example.",transport="tcp",le="0.5"}', values: 0x9 0+1x100 100x20}
       - {series: 'stripedns_dns_zone_response_duration_seconds_bucket{zone="example.",transport="tcp",le="1.5"}', values: 0x9 0+20x100 2000x20}
@@ -29,5 +30,6 @@ tests:
           - {labels: 'zone_month:stripedns_dns_udp_queries_responded:total{zone="example.",month="197001"}', value: 100000}
           - {labels: 'zone_month:stripedns_dns_tcp_queries_received:total{zone="example.",month="197001"}', value: 4000}
           - {labels: 'zone_month:stripedns_dns_tcp_queries_responded:total{zone="example.",month="197001"}', value: 4000}
-          - {labels: 'zone_month:stripedns_dns_udp_answers_in_time:ratio{zone="example.",month="197001"}', value: 0.96}
+          - {labels: 'zone_month:stripedns_dns_udp_answers_in_time:ratio{zone="example.",month="197001"}', value: 0.8}
+          - {labels: 'zone_month:stripedns_dns_udp_answers_in_time:ratio{zone="test.",month="197001"}', value: 0}
           - {labels: 'zone_month:stripedns_dns_tcp_answers_in_time:ratio{zone="example.",month="197001"}', value: 0.75}
