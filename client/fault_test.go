@@ -245,3 +245,37 @@ func TestUpdatesThatWouldBeIgnoredAreRefused(t *testing.T) {
 	require.ErrorContains(t, client.Update(t.Context(), NewUpdate("example").RequireRecords().Add(record)), "no record")
 	require.Zero(t, servers[0].writeCount.Load())
 }
+
+func TestStaleAnswerIsNoResult(t *testing.T) {
+	for rcode, code := range map[int]uint16{
+		dns.RcodeSuccess: dns.ExtendedErrorCodeStaleAnswer, dns.RcodeRefused: dns.ExtendedErrorCodeStaleAnswer,
+		dns.RcodeNameError: dns.ExtendedErrorCodeStaleNXDOMAINAnswer,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasCurrentServer atomic.Bool
+			client := newMockClient(t, 3, func(serverIndex int, network string, conn net.Conn) {
+				serveMessages(network, conn, func(request *dns.Msg) []byte {
+					if serverIndex == 0 && hasCurrentServer.Load() {
+						time.Sleep(time.Millisecond)
+						return packReply(request, false)
+					}
+					response, opt := new(dns.Msg).SetRcode(request, rcode), request.IsEdns0()
+					opt.Option, response.Extra = append(opt.Option, &dns.EDNS0_EDE{InfoCode: code}), []dns.RR{opt}
+					packed, _ := response.Pack()
+					return packed
+				})
+			})
+			_, err := client.Lookup(t.Context(), "www.example.", dns.TypeA)
+			require.ErrorAs(t, err, new(*StaleError))
+
+			hasCurrentServer.Store(true)
+			for range 100 {
+				result, err := client.Lookup(t.Context(), "www.example.", dns.TypeA)
+				require.NoError(t, err)
+				require.Equal(t, client.endpoints[0].address, result.Server)
+				time.Sleep(probeInterval)
+			}
+			require.EqualValues(t, maxPenalty, client.endpoints[1].penalty.Load(), "a stale answer to a probe is a failure")
+		})
+	}
+}

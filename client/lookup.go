@@ -28,9 +28,18 @@ type Result struct {
 	Server netip.AddrPort
 }
 
+// StaleError is the response of a cell that is cut off, and so may lack acknowledged updates.
+type StaleError struct {
+	// Result is that response. Its Rcode can also be dns.RcodeRefused.
+	Result Result
+}
+
+// Error implements error.
+func (e *StaleError) Error() string { return "the answer is stale" }
+
 // Lookup returns the records of one type, such as dns.TypeA, at name. The result is at least as
 // new as every update acknowledged before the call. A response other than NOERROR and NXDOMAIN
-// gives an error that wraps a *RcodeError.
+// gives an error that wraps a *RcodeError. If no server is current, the error can wrap a *StaleError.
 func (c *Client) Lookup(ctx context.Context, name string, recordType uint16) (Result, error) {
 	if err := checkASCII(name); err != nil {
 		return Result{}, err
@@ -160,8 +169,11 @@ func (l *hedgedLookup) handleReply(ctx context.Context, received reply, now time
 		l.recordSuccess(received.exchange, now)
 		return result, true, nil
 	}
-	l.lastErr = fmt.Errorf("server %s: %w", source.address, err)
-	if failure, ok := errors.AsType[*RcodeError](err); ok && failure.Rcode != dns.RcodeServerFailure || l.client.isClosed.Load() {
+	// A stale answer is worth more to the caller than a later failure.
+	if _, hasStaleAnswer := errors.AsType[*StaleError](l.lastErr); !hasStaleAnswer || isDefinite(err) {
+		l.lastErr = fmt.Errorf("server %s: %w", source.address, err)
+	}
+	if isDefinite(err) || l.client.isClosed.Load() {
 		return Result{}, true, l.lastErr
 	}
 	source.addPenalty(1)
@@ -189,13 +201,27 @@ func parseResult(received reply) (Result, error) {
 		return Result{}, fmt.Errorf("malformed response: %w", err)
 	}
 	result := Result{Message: message, Server: received.exchange.endpoint.address}
-	if !isAnswer(result.Message.Rcode) {
-		return Result{}, newRcodeError(result.Message)
-	}
 	if option, ok := findOption(result.Message, dnswire.OptionVersion).(*dns.EDNS0_LOCAL); ok {
 		result.Version, _ = dnswire.ParseVersion(option.Data)
 	}
+	switch {
+	case isStale(message):
+		return Result{}, &StaleError{Result: result}
+	case !isAnswer(message.Rcode):
+		return Result{}, newRcodeError(message)
+	}
 	return result, nil
+}
+
+func isStale(message *dns.Msg) bool {
+	option, ok := findOption(message, dns.EDNS0EDE).(*dns.EDNS0_EDE)
+	return ok && (option.InfoCode == dns.ExtendedErrorCodeStaleAnswer || option.InfoCode == dns.ExtendedErrorCodeStaleNXDOMAINAnswer)
+}
+
+// isDefinite reports whether err is a refusal that another front end would repeat.
+func isDefinite(err error) bool {
+	failure, ok := errors.AsType[*RcodeError](err)
+	return ok && failure.Rcode != dns.RcodeServerFailure
 }
 
 func isAnswer(rcode int) bool { return rcode == dns.RcodeSuccess || rcode == dns.RcodeNameError }
@@ -241,7 +267,7 @@ func (c *Client) maybeProbe(query []byte, now time.Time, timeout time.Duration) 
 		delta := int32(1)
 		select {
 		case received := <-replies:
-			if received.err == nil && dnswire.GetFlags(received.message).Rcode() != dns.RcodeServerFailure {
+			if _, err := parseResult(received); err == nil || isDefinite(err) {
 				delta = -1
 			}
 		case <-ctx.Done():
