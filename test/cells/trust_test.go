@@ -35,7 +35,7 @@ import (
 
 // cellMethods lists every call that the certificate of a cell allows.
 var cellMethods = []string{
-	"site.pings",
+	"site.pings", "cell.listExpiries",
 	"audit.report", "cell.report", "cluster.FetchState", "cluster.GetGroup", "cluster.RefreshState", "dns.forwardUpdate", "frontend.traffic",
 	"http.forward", "http.ping", "http.readPart", "keyfilter.page", "keyfilter.poll", "lookup.Serve", "node.repair", "node.status", "presence.list",
 	"presence.services", "rule.ask", "rule.relay", "rule.sync", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",

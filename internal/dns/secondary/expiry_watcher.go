@@ -27,7 +27,7 @@ const (
 )
 
 // listExpiriesMethod returns the remaining time of each secondary zone.
-var listExpiriesMethod = transport.Method[struct{}, map[kv.ZoneID]time.Duration]{Name: "secondary.listExpiries", Roles: []pki.Role{pki.RoleCell}}
+var listExpiriesMethod = transport.Method[struct{}, map[kv.ZoneID]time.Duration]{Name: "cell.listExpiries", Roles: []pki.Role{pki.RoleCell}}
 
 // ExpiryWatcher ends the secondary zones of one front end. The Refresher does that through the catalog, but a front end can outlast both.
 // The zero value of its unexported fields is valid.
