@@ -69,7 +69,7 @@ for repeat in $(seq "$REPEATS"); do
     --duration "$DURATION" --history "$work_directory/history" --json "$OUTPUT_DIRECTORY/load.json" >"$OUTPUT_DIRECTORY/load-$repeat.txt" 2>&1 &
   load_pid=$!
   sleep 2
-  run_command "$OUTPUT_DIRECTORY/diff.txt" zone import --diff --since "$since" "$zone_file"
+  run_command "$OUTPUT_DIRECTORY/diff.txt" zone import --diff --expect-deletions "$((2 * CHANGES))" --since "$since" "$zone_file"
   kill -0 "$load_pid" || { log "the load has ended before the command, which took $seconds s: raise DURATION" && exit 1; }
   # The load finally checks that every name has its last acknowledged update.
   wait "$load_pid"

@@ -225,10 +225,12 @@ func (c *changesCommand) printSerials(ctx context.Context, session *admin.Sessio
 		return err
 	}
 	var history *changelog.History
-	if c.query.From == nil {
-		history, err = log.OpenHistory(ctx, served, nil, c.query.To)
-	} else {
-		history, err = session.Zones.OpenChanges(ctx, served, *c.query.From, c.query.To)
+	if from, to := c.query.From, c.query.To; from == nil {
+		history, err = log.OpenHistory(ctx, served, nil, to)
+	} else if to != nil && *to == *from {
+		return nil
+	} else if _, err = session.Zones.FindUniquePosition(ctx, served, *from, to); err == nil {
+		history, err = session.Zones.OpenChanges(ctx, served, *from, to)
 	}
 	if errors.Is(err, changelog.ErrNoHistory) {
 		return fmt.Errorf("%w: run the command without --from and --to to see those that it has", err)

@@ -8,7 +8,7 @@
 
 **Fix.** A delta also lists the records that were removed and added under one key, and the command takes them as later changes. A split moves records between keys, and so does not count.
 
-**Limit.** One update that deletes the NS records and adds the same ones changes nothing, and is in no history. A split between the deletion and the registration was [N220](N220-undo-misses-a-registration-after-a-split.md).
+**Limit.** One update that deletes the NS records and adds the same ones changes nothing, and was in no history until [N581](N581-diff-reverts-an-update-without-an-effect.md), whose fix also replaced this one. A split between the deletion and the registration was [N220](N220-undo-misses-a-registration-after-a-split.md).
 
 **Cost.** 17 bytes of temporary memory, plus padding, for each record of a delta that is decoded.
 

@@ -71,7 +71,7 @@ func TestUndoKeepsLaterChanges(t *testing.T) {
 	shown := cluster.Run(undo...)
 	require.Regexp(t, `(?m)^\+d7\.undo\.example\.\s.*NS`, shown)
 	require.Regexp(t, `(?m)^-new\.undo\.example\.\s`, shown)
-	require.Contains(t, shown, "; kept ns.d0.undo.example. A: a later serial has changed the delegation d0.undo.example.")
+	require.Contains(t, shown, "; kept ns.d0.undo.example. A: a later update has written the delegation d0.undo.example.")
 	require.Equal(t, before, listUndoRecords(t, cluster.Run("zone", "export", parentOrigin)), "the preview has changed the zone")
 
 	output := cluster.Run(append(undo, "--yes")...)

@@ -14,6 +14,8 @@ import (
 const (
 	// maxTailSize is the size up to which the newest batches stay in the head, which saves a write per round.
 	maxTailSize = 2 << 10
+	// maxIdleTailSize replaces it while the newest batches need no serial. It leaves room for a signed serial within maxSystemSegmentSize.
+	maxIdleTailSize = 3 * maxTailSize
 	// maxBatchSize is exceeded only by a batch of one change, which still fits a value.
 	maxBatchSize  = 256 << 10
 	batchOverhead = 32
@@ -249,7 +251,7 @@ func (l *Log) storeSegments(
 }
 
 func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
-	if measureBatches(h.Tail) <= maxTailSize {
+	if size := measureBatches(h.Tail); size <= maxTailSize || size <= maxIdleTailSize && h.isSealed() && h.Tail[len(h.Tail)-1].Seal == nil {
 		return nil
 	}
 	for len(h.Tail) > 0 {

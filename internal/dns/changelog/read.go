@@ -45,6 +45,8 @@ type zoneState struct {
 	head   *head
 	// unpublished holds the zone's events that are not in head, among them all that preceded the read.
 	unpublished []journal.Event
+	// journalEnds holds the position in each journal up to which head and unpublished have all events.
+	journalEnds []uint64
 }
 
 // isApplied reports whether head includes the cursor's round.
@@ -89,6 +91,7 @@ func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID, poll *poller) (st
 			continue
 		}
 		if err == nil {
+			state.journalEnds = pass.GetEnds()
 			state.unpublished, err = journals.ReadUnpublished(ctx, cut, pass, isCutNewer)
 		}
 		if attemptCount, pass = attemptCount+1, nil; !errors.Is(err, journal.ErrLost) {
@@ -219,17 +222,8 @@ func (l *Log) waitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, time
 // Delta is the difference between two consecutive serials. Each list starts with its SOA record.
 type Delta struct {
 	Removed, Added []zone.Record
-	// Canceled holds the records that one update has removed and another has added, in either order.
-	Canceled []zone.Record
 	// Time is when the new serial was sealed.
 	Time time.Time
-}
-
-// recordSum adds up the changes of one record.
-type recordSum struct {
-	count int
-	// isRemovedByUpdate is false if only splits have removed it, each of which adds it under another key.
-	isRemovedByUpdate bool
 }
 
 // isSplit reports whether event moves records out of a stripe. Only a split gives a stripe a split record, and it changes no record.
@@ -240,29 +234,26 @@ func isSplit(event *journal.Event) bool {
 // sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.
 func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	var records []zone.Record
-	var sums []recordSum
+	var counts []int
 	positions := map[string]int{}
 	var identity []byte
-	err := visitAll(func(event *journal.Event, record *zone.Record, increment int) {
+	err := visitAll(func(_ *journal.Event, record *zone.Record, increment int) {
 		identity = record.AppendIdentity(identity[:0])
 		position, isKnown := positions[string(identity)]
 		if !isKnown {
-			position, records, sums = len(records), append(records, *record), append(sums, recordSum{})
+			position, records, counts = len(records), append(records, *record), append(counts, 0)
 			positions[string(identity)] = position
 		}
-		sum := &sums[position]
-		sum.count, sum.isRemovedByUpdate = sum.count+increment, sum.isRemovedByUpdate || increment < 0 && !isSplit(event)
+		counts[position] += increment
 	})
 	delta := Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1)}
 	for position, record := range records {
 		list := &delta.Added
-		if sums[position].count < 0 {
+		if counts[position] < 0 {
 			list = &delta.Removed
 		}
 		switch {
-		case sums[position].count == 0 && sums[position].isRemovedByUpdate && record.Type != dns.TypeSOA:
-			delta.Canceled = append(delta.Canceled, record)
-		case sums[position].count == 0:
+		case counts[position] == 0:
 		case record.Type == dns.TypeSOA:
 			(*list)[0] = record
 		default:

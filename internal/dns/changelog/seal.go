@@ -41,7 +41,9 @@ func (c *change) findSeal() *seal {
 type roundEffect struct {
 	closing         *seal
 	hasPlainChanges bool
-	parts           []partPlan
+	// hasNotes says that an event is a zone.MakeNote, and hasOtherEvents that one is not.
+	hasNotes, hasOtherEvents bool
+	parts                    []partPlan
 	// lastParts holds the index of the last of parts in each shard.
 	lastParts map[kv.ShardID]int
 }
@@ -61,6 +63,8 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key,
 		}
 		// A change outside a transaction is a unit of its own, which settles the matter unless it may change the serial.
 		effect.hasPlainChanges = effect.hasPlainChanges || digest != 0 && event.Transaction == (kv.RequestID{}) && event.Key != apexKey
+		isNote := digest == 0 && growth == 0 && event.Transaction == (kv.RequestID{}) && event.Author == 0 && !served.IsSecondary()
+		effect.hasNotes, effect.hasOtherEvents = effect.hasNotes || isNote, effect.hasOtherEvents || !isNote
 		h.OpenDigest, h.Growth = h.OpenDigest+digest, h.Growth+growth
 		h.PeakGrowth = max(h.PeakGrowth, h.Growth)
 	}
@@ -114,7 +118,9 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key,
 // finishRound follows the last appendEvents of round. visibleSerial, unless nil, is one that the apex showed after all events were visible.
 func (h *head) finishRound(round *cursor, effect roundEffect, visibleSerial *uint32) {
 	h.appendParts(round, effect.parts)
-	if h.Round = round.Round; effect.hasPlainChanges {
+	// Notes need no serial, but they are a part of the next delta, which a trim must not cut.
+	isIdleTooLong := effect.hasNotes && !effect.hasOtherEvents && effect.closing == nil && (len(h.Tail) == 0 || measureBatches(h.Tail) > maxIdleTailSize)
+	if h.Round = round.Round; effect.hasPlainChanges || isIdleTooLong {
 		h.HasPlainChanges, h.SerialAfterChanges = true, visibleSerial
 	}
 	closing := effect.closing

@@ -77,8 +77,8 @@ func (l *Log) OpenHistoryAfterSeal(ctx context.Context, served *catalog.Zone, fi
 }
 
 func (l *Log) openHistoryAt(ctx context.Context, served *catalog.Zone, state *zoneState, first, last *uint32) (*History, error) {
-	h := &History{log: l, zone: served, head: state.head, cache: map[uint64][]batch{}}
-	if err := h.checkServed(ctx, h.head.catalogVersion); err != nil {
+	h, err := l.newHistory(ctx, served, state)
+	if err != nil {
 		return nil, err
 	}
 	if first != nil && h.head.TrimmedSerial != nil && zone.IsSerialNewer(*h.head.TrimmedSerial, *first) {
@@ -163,6 +163,9 @@ func (h *History) readBatches(ctx context.Context, next position) (batches []*ba
 				continue
 			}
 			batches, size, next.batch = append(batches, current), size+current.getChangesSize(), next.batch+1
+			if size > maxHistoryRead || current.Seal != nil && current.Seal.IsPartial {
+				return nil, next, ErrNoHistory
+			}
 			if h.Budget != nil && !h.Budget.TryGrow(h.queuedBytes+size) {
 				return nil, next, errMemoryInUse
 			}

@@ -175,6 +175,9 @@ func (j Journals) ReadPass(ctx context.Context) (*Pass, error) {
 	return &Pass{ends, counters}, err
 }
 
+// GetEnds returns the position after the events of each journal, by shard ID minus 1.
+func (p *Pass) GetEnds() []uint64 { return p.ends }
+
 // CountRecords returns about the number of reads that ReadUnpublished takes.
 func (p *Pass) CountRecords(cut *Cut) int {
 	count := 0

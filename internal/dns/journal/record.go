@@ -75,7 +75,7 @@ type Kind uint8
 
 // The values are part of the disk format.
 const (
-	// Change means that a stripe's visible value has changed.
+	// Change means that a stripe's visible value has changed, or is a note; see RecordNote.
 	Change Kind = iota + 1
 	// Lock and Release are only read. They stand for a transaction that precedes the conversion, and has no Commit.
 	Lock
@@ -121,6 +121,9 @@ func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.Requ
 	if zone.HoldsRecords(oldValue) || zone.HoldsRecords(newValue) {
 		event.Old, event.New, event.Author = oldValue, newValue, author
 	}
+	if len(event.Old)+len(event.New) > smallChangeSize {
+		event.Old, event.New = zone.OmitCommonRRsets(event.Old, event.New)
+	}
 	appendEvent(entry, &event)
 }
 
@@ -135,9 +138,6 @@ func appendEvent(entry kv.Entry, event *Event) {
 	end, isValid := parseCounter(counter)
 	if !isValid {
 		return
-	}
-	if len(event.Old)+len(event.New) > smallChangeSize {
-		event.Old, event.New = zone.OmitCommonRRsets(event.Old, event.New)
 	}
 	// A counter that this entry has stored is not visible to anyone yet, and so may be modified.
 	limit := maxSharedCounterSize

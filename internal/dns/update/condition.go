@@ -9,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -22,6 +23,8 @@ type Condition struct {
 	// IgnoresUseCount neither compares nor increments that count, and lets the condition hold for a retry.
 	// It is for a caller that reads again before each attempt.
 	IgnoresUseCount bool
+	// unwrittenSince, unless nil, also requires that the journal has no event of the stripe from there on (later_writes.go).
+	unwrittenSince *journal.Mark
 }
 
 func (c *Condition) requiresAbsence() bool { return c.Version.Catalog == 0 }
@@ -36,6 +39,9 @@ func (c *Condition) getWriteIndex() kv.Index {
 
 // isPossible reports whether the name can have the version under routed. The shard compares only the index, which a replaced zone can repeat.
 func (c *Condition) isPossible(routed *plan) bool {
+	if c.unwrittenSince != nil && c.unwrittenSince.Key != routed.state.MakeKey(routed.zone.ID, routed.layout.Route(c.Name).Stripe) {
+		return false
+	}
 	return c.requiresAbsence() || routed.makeVersion(c.Name, c.getWriteIndex()) == c.Version
 }
 

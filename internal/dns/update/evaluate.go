@@ -31,6 +31,10 @@ const (
 	operationRenew byte = 19
 	// operationCountUse is followed by the key suffix of a use count, its expected value (8 bytes each) and another mutation.
 	operationCountUse byte = 20
+	// operationIfUnwritten is followed by a journal position (8 bytes) and another mutation. It needs kv.Format5.
+	operationIfUnwritten byte = 21
+	// operationNoted is followed by the size of a result of zone.MakeNote, that note, and an operationSwap. It needs kv.Format5.
+	operationNoted byte = 22
 	// operationRewrite stores the value again, so that it gets its hint.
 	operationRewrite byte = 0xfd
 )

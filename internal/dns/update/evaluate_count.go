@@ -23,6 +23,9 @@ func encodeApplyCounted(operation *zone.Operation, counterKey kv.Key) []byte {
 
 // findCounterKey returns the key of the shard counter that mutation may change besides its own key.
 func findCounterKey(mutation []byte) (key kv.Key, isFound bool) {
+	if len(mutation) > unwrittenHeaderSize && mutation[0] == operationIfUnwritten {
+		mutation = mutation[unwrittenHeaderSize:]
+	}
 	if len(mutation) < countedHeaderSize || mutation[0] != operationApplyCounted {
 		return kv.Key{}, false
 	}
@@ -35,14 +38,14 @@ func evaluateCounted(entry kv.Entry, value []byte, version kv.Index, mutation []
 	if !isFound || key != entry.MakeKey(entry.GetKey().Zone(), binary.BigEndian.Uint64(key[8:])) {
 		return transaction.NewMalformed()
 	}
-	evaluation := zone.Evaluate(value, version, mutation[countedHeaderSize:])
+	evaluation, note := zone.EvaluateWithNote(value, version, mutation[countedHeaderSize:])
 	if !evaluation.Changed {
-		return evaluation
+		return recordNote(entry, evaluation, note)
 	}
 	if delta := childcount.GetDelta(value, evaluation.Value, mutation[1] != 0, false); delta != 0 && !changeCounter(entry, key, delta, owner) {
 		return zone.RejectForCounters()
 	}
-	return evaluation
+	return recordNote(entry, evaluation, note)
 }
 
 // changeCounter adds delta to the counter at key, or reserves it for owner. It changes nothing, and returns false,

@@ -121,6 +121,10 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 	if header, _ := e.request.makeUseCountHeader(routed); header != nil {
 		changes.Mutations[0] = append(header, changes.Mutations[0]...)
 	}
+	marks := e.request.listMarks()
+	for index, key := range routed.keys {
+		changes.Mutations[index] = encodeIfUnwritten(marks[key], changes.Mutations[index])
+	}
 	if err := e.addMirrorMutations(ctx, routed, changes); err != nil {
 		return nil, err
 	}

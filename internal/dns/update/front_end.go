@@ -144,9 +144,11 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	receipts, isAnyApplied, err := j.evaluate(results, changes, positions)
 	var txn Transaction
 	var increments []Mutation
+	var notes [][]byte
 	switch {
 	case err != nil:
 	case isAnyApplied:
+		notes = j.makeNotes(changes, positions)
 		if increments, err = e.compareUseCounts(ctx, routed); err == nil {
 			txn, err = e.completeChanges(ctx, routed, changes)
 		}
@@ -160,10 +162,15 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	if err != nil {
 		return err
 	}
-	conditionKeys := slices.SortedFunc(slices.Values(e.listConditionKeys(routed)), kv.Key.Compare)
+	for index, note := range notes {
+		if note != nil {
+			txn.Mutations[index].Kind, txn.Mutations[index].note = MutationSwap, note
+		}
+	}
+	conditionKeys, marks := slices.SortedFunc(slices.Values(e.listConditionKeys(routed)), kv.Key.Compare), e.request.listMarks()
 	for index, key := range routed.keys {
 		if _, hasCondition := slices.BinarySearchFunc(conditionKeys, key, kv.Key.Compare); hasCondition {
-			txn.Mutations[index].Version = results[index].Version
+			txn.Mutations[index].Version, txn.Mutations[index].unwrittenSince = results[index].Version, marks[key]
 		}
 	}
 	// The shard of the receipt must be the one that applyAtLeaders uses.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -47,11 +48,14 @@ type Mutation struct {
 	delta           int64
 	// Version, unless 0, is a further condition on the key. It detects a value that was changed and changed back.
 	Version kv.Index
+	// unwrittenSince is that of a Condition. note, unless nil, is journaled with a MutationSwap.
+	unwrittenSince *journal.Mark
+	note           []byte
 }
 
 func (m *Mutation) encode() ([]byte, error) {
 	encoded, err := m.encodeWithoutVersion()
-	if m.Version != 0 {
+	if encoded = encodeIfUnwritten(m.unwrittenSince, encodeNoted(m.note, encoded)); m.Version != 0 {
 		encoded = append(binary.BigEndian.AppendUint64([]byte{operationAtVersion}, uint64(m.Version)), encoded...)
 	}
 	return encoded, err
@@ -109,7 +113,12 @@ func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation [
 	case kind == transaction.OperationApply && zone.IsMirrorOperation(data):
 		return evaluateAtMirror(value, data)
 	case kind == transaction.OperationApply:
-		return zone.Evaluate(value, version, data)
+		evaluation, note := zone.EvaluateWithNote(value, version, data)
+		return recordNote(entry, evaluation, note)
+	case kind == operationIfUnwritten:
+		return evaluateIfUnwritten(entry, value, version, mutation, owner)
+	case kind == operationNoted:
+		return evaluateNoted(entry, value, version, data, owner)
 	case kind == operationSerial:
 		if replaced := zone.EvaluateSerialChange(value, version, data); replaced != nil {
 			return kv.Evaluation{Changed: true, Value: replaced}

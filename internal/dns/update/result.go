@@ -120,6 +120,9 @@ type VerdictError struct {
 }
 
 func (e *VerdictError) Error() string {
+	if e.Reason == zone.ReasonWritten {
+		return e.Reason.String() // The front end's mutations do not name their stripes.
+	}
 	return e.Reason.String() + " (at or below " + zone.FormatName(e.Stripe) + ")"
 }
 

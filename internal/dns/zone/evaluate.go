@@ -13,12 +13,25 @@ import (
 // Evaluate applies Operation.Data to the value of its stripe, wholly or not at all.
 // The Output is for ParseVerdict, and is empty on success.
 func Evaluate(value []byte, version kv.Index, operation []byte) kv.Evaluation {
-	newValue, verdict := evaluateOperation(value, version, operation)
-	if verdict.Reason != Accepted || bytes.Equal(newValue, value) {
-		return verdict.makeUnchanged()
+	newValue, verdict := evaluateOperation(value, version, operation, nil)
+	return verdict.makeEvaluation(value, newValue)
+}
+
+// EvaluateWithNote is Evaluate, and also returns the result of MakeNote if the operation succeeds.
+func EvaluateWithNote(value []byte, version kv.Index, operation []byte) (_ kv.Evaluation, note []byte) {
+	newValue, verdict := evaluateOperation(value, version, operation, &note)
+	return verdict.makeEvaluation(value, newValue), note
+}
+
+func (v Verdict) makeEvaluation(oldValue, newValue []byte) kv.Evaluation {
+	if v.Reason != Accepted || bytes.Equal(newValue, oldValue) {
+		return v.makeUnchanged()
 	}
 	return kv.Evaluation{Changed: true, Value: newValue}
 }
+
+// RejectAsWritten returns the evaluation of an operation that has ReasonWritten.
+func RejectAsWritten() kv.Evaluation { return newVerdict(ReasonWritten, 0).makeUnchanged() }
 
 // RejectForCounters returns the evaluation that takes the place of a change that has ReasonNeedsCounters.
 func RejectForCounters() kv.Evaluation {
@@ -29,7 +42,8 @@ func (v Verdict) makeUnchanged() kv.Evaluation {
 	return kv.Evaluation{Output: v.encode(), Code: uint8(v.RCode), IsBlocked: v.Reason.NeedsFrontEnd() || v.Reason.NeedsNewRoute()}
 }
 
-func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Verdict) {
+// evaluateOperation sets *note unless note is nil.
+func evaluateOperation(value []byte, version kv.Index, data []byte, note *[]byte) ([]byte, Verdict) {
 	operation, isValid := decodeOperation(data)
 	e := editor{operationHeader: operation.operationHeader, Stripe: Stripe{Name: operation.stripe}}
 	if isValid && len(value) > 0 {
@@ -49,10 +63,19 @@ func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Ver
 	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted || len(operation.changes) == 0 {
 		return value, verdict
 	}
-	if e.isSigned {
-		return e.applyUnsigned(operation.changes, value)
+	oldRecords := e.Records
+	newValue, verdict := e.applyOperation(operation.changes, value)
+	if note != nil && verdict.Reason == Accepted {
+		*note = e.makeNote(operation.changes, oldRecords)
 	}
-	newValue, reason := e.applyChanges(operation.changes, len(value) > 0)
+	return newValue, verdict
+}
+
+func (e *editor) applyOperation(changes []Change, value []byte) ([]byte, Verdict) {
+	if e.isSigned {
+		return e.applyUnsigned(changes, value)
+	}
+	newValue, reason := e.applyChanges(changes, len(value) > 0)
 	if reason == Accepted && getContentVersion(e.StoredAt) != 0 && !bytes.Equal(newValue, value) {
 		e.StoredAt = FixedSerial // The encoding has the same length, so it cannot fail now.
 		newValue, _ = e.AppendValue(newValue[:0], e.apex)

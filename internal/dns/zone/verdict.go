@@ -34,6 +34,8 @@ const (
 	ReasonNeedsCounters
 	// ReasonUntransferable means that some secondaries would reject the zone; see transferable.go.
 	ReasonUntransferable
+	// ReasonWritten means that the journal does not rule out a later write of the stripe. It needs kv.Format5.
+	ReasonWritten
 )
 
 var reasons = [...]struct {
@@ -59,6 +61,7 @@ var reasons = [...]struct {
 		dns.RcodeRefused, "secondaries reject a name below a DNAME record, a KEY record beside a CNAME record, " +
 			"and a second RESINFO or apex NSEC3PARAM record: delete one of them first",
 	},
+	ReasonWritten: {dns.RcodeNXRrset, "prerequisite failed: another update may have written the name"},
 }
 
 // String describes the reason for a user.

@@ -36,3 +36,37 @@ func (c *Cluster) OpenChanges(ctx context.Context, served *catalog.Zone, first u
 	}
 	return c.GetLog().OpenHistory(ctx, served, &first, last)
 }
+
+// FindPosition returns the position at which the range of OpenChanges starts.
+func (c *Cluster) FindPosition(ctx context.Context, served *catalog.Zone, first uint32, last *uint32) (changelog.Position, error) {
+	start, err := c.GetLog().FindPosition(ctx, served, first, last, false)
+	if !errors.Is(err, changelog.ErrNoHistory) {
+		return start, err
+	}
+	serial, err := c.ReadSealedSerial(ctx, served)
+	if err != nil {
+		return start, err
+	}
+	return c.GetLog().FindPosition(ctx, served, first, last, serial == first)
+}
+
+// FindUniquePosition is FindPosition for a serial that a user has noted. It fails if the history has that serial twice.
+func (c *Cluster) FindUniquePosition(ctx context.Context, served *catalog.Zone, first uint32, last *uint32) (changelog.Position, error) {
+	start, err := c.FindPosition(ctx, served, first, last)
+	if err != nil {
+		return start, err
+	}
+	return start, c.GetLog().CheckUnique(ctx, served, first, start)
+}
+
+// OpenChangesAt is changelog.Log.OpenHistoryAt, also if last has no seal yet.
+func (c *Cluster) OpenChangesAt(ctx context.Context, served *catalog.Zone, start changelog.Position, last *uint32) (*changelog.History, error) {
+	history, err := c.GetLog().OpenHistoryAt(ctx, served, start, last)
+	if last == nil || !errors.Is(err, changelog.ErrNoHistory) {
+		return history, err
+	}
+	if _, err := c.ReadSealedSerial(ctx, served); err != nil {
+		return nil, err
+	}
+	return c.GetLog().OpenHistoryAt(ctx, served, start, last)
+}

@@ -24,6 +24,8 @@ type Inspection struct {
 	Summary Summary
 	// StartSerial was served before the input was read, and has every update that was acknowledged before the call of Inspect.
 	StartSerial uint32
+	// Start follows those updates in the history, and precedes every change after StartSerial.
+	Start changelog.Position
 	// Serial is the one that Compare has read.
 	Serial uint32
 
@@ -86,6 +88,9 @@ func (i *Inspection) findZone(ctx context.Context, name catalog.Name, checkZone 
 	if err := i.job.WaitForSerial(ctx, i.Zone); err != nil {
 		return err
 	}
+	if i.Start, err = i.job.GetLog().ReadEnd(ctx, i.Zone); err != nil {
+		return err
+	}
 	i.StartSerial, err = i.job.ReadSealedSerial(ctx, i.Zone)
 	return err
 }
@@ -130,10 +135,10 @@ func (i *Inspection) Compare(ctx context.Context, visitInput, visitServed func([
 	return err
 }
 
-// FindExportSerial follows Compare. If the input is an export that the zone has changed since, it returns the serial of that export.
-// It returns ErrOutdatedExport if the history does not lead from the export's content to the present one.
+// FindExportSerial follows Compare. If the input is an export from whose content the history leads to the present one, it returns the serial
+// of that export. It returns ErrOutdatedExport for another export that the zone has changed since.
 func (i *Inspection) FindExportSerial(ctx context.Context) (*uint32, error) {
-	if i.job.checkOutdatedExport(&i.compared) == nil {
+	if !i.job.comments.isExportOf(i.job.Catalog.GetState(), i.Zone) {
 		return nil, nil
 	}
 	serial, isSigned := i.Content.SOA.GetSerial(0), i.Zone.Signing != nil
@@ -148,7 +153,7 @@ func (i *Inspection) FindExportSerial(ctx context.Context) (*uint32, error) {
 	}
 	if errors.Is(err, changelog.ErrNoHistory) || err == nil &&
 		i.job.comments.digest-removed.getSum(isSigned)+added.getSum(isSigned) != i.compared.served.getSum(isSigned) {
-		return nil, ErrOutdatedExport
+		return nil, i.job.checkOutdatedExport(&i.compared)
 	}
 	return &serial, err
 }

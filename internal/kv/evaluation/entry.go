@@ -9,6 +9,7 @@ package evaluation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -175,7 +176,9 @@ func (e *Entry) evaluateKey(key kv.Key, operation []byte) (output []byte) {
 func (e *Entry) checkReceipt(idempotencyKey *kv.IdempotencyKey, effect *Effect) (isRepeated bool) {
 	if first, found := e.State.FindReceipt(idempotencyKey); found {
 		age := min(max(int16(uint16(idempotencyKey.ReceivedAt)-first.ReceivedAt), 0), 255)
-		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldDiffer: len(e.changes) > 0 || e.isBlocked || e.isCanceled || e.code != 0}
+		// The journal also records a write that changes no value.
+		isChanged := slices.ContainsFunc(e.changes, func(change kv.Item) bool { return change.Key.Zone() != kv.JournalZone })
+		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldDiffer: isChanged || e.isBlocked || e.isCanceled || e.code != 0}
 		if idempotencyKey.ArrivalID != 0 {
 			_, repetition.IsSameArrival = e.State.FindReceipt(&kv.IdempotencyKey{Fingerprint: idempotencyKey.ArrivalID, Expiry: idempotencyKey.Expiry})
 		}

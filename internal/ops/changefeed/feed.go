@@ -1,7 +1,7 @@
 // Package changefeed lists a zone's changes one by one, each with its credential and its serial.
 //
-// It reads the history that incremental transfers use, and stores nothing of its own. A [Cursor] names a serial and a position in the
-// changes that follow it. The history never skips a serial, so a reader either continues exactly there or gets [ErrGap].
+// It reads the history that incremental transfers use, and stores nothing of its own. A [Cursor] names the start of a serial's changes
+// in that history, and one of them. The history never skips a serial, so a reader either continues exactly there or gets [ErrGap].
 package changefeed
 
 import (
@@ -25,7 +25,7 @@ import (
 const (
 	// MaxPageLength bounds the entries of a page.
 	MaxPageLength = 10_000
-	// maxPageSize is the size in bytes from which a page takes no further entry. It leaves room for one more within what a cell forwards.
+	// maxPageSize is the size in bytes from which a page takes no further entry. It leaves room for one more within what a cell of kv.Format4 forwards.
 	maxPageSize = 2 << 20
 	// maxExaminedCount is the number of changes from which a page takes no further serial. It bounds the duration of a read with a filter.
 	maxExaminedCount = 200_000
@@ -83,6 +83,9 @@ type pageRead struct {
 	query               Query
 	page                Page
 	size, examinedCount int
+	// start, unless nil, is that of the step of page.Cursor. usesPositions says that the cursors of further steps have it.
+	start         *changelog.Position
+	usesPositions bool
 	// authors is nil until it is needed.
 	authors map[kv.AuthorID]*Credential
 }
@@ -101,7 +104,9 @@ func (r *Reader) ReadPage(ctx context.Context, query Query) (*Page, error) {
 	if read.page.HasMore = errors.Is(err, errPageFull); err == nil || read.page.HasMore {
 		return &read.page, nil
 	}
-	if !errors.Is(err, changelog.ErrNoHistory) {
+	if errors.Is(err, changelog.ErrAmbiguousSerial) {
+		return nil, fmt.Errorf("zone %s has had serial %d more than once, so start at the oldest change or at now, or %w", r.Zone.Name, read.page.Cursor.serial, ErrGap)
+	} else if !errors.Is(err, changelog.ErrNoHistory) {
 		return nil, err
 	}
 	return nil, fmt.Errorf("the history of zone %s lacks the changes after serial %d, which has left the retention or was never served: %w",
@@ -113,15 +118,18 @@ func (p *pageRead) run(ctx context.Context) error {
 	if cursor.zoneTag = makeZoneTag(p.Zones.Catalog.GetState(), p.Zone); query.Cursor != nil && query.Cursor.zoneTag != cursor.zoneTag {
 		return fmt.Errorf("the cursor is not of the present history of zone %s, which begins at its last import, signing or rebuild: %w", p.Zone.Name, ErrGap)
 	}
+	p.usesPositions = p.Zones.Catalog.GetState().GetFormat() >= kv.Format5 || query.Cursor != nil && query.Cursor.hasPosition
 	var err error
 	switch {
 	case query.Cursor != nil:
-		*cursor = *query.Cursor
+		if *cursor = *query.Cursor; cursor.hasPosition {
+			p.start = &query.Cursor.start
+		}
 	case query.From != nil:
 		cursor.serial = *query.From
 	case query.StartsNow:
 		if err = p.waitUntilSealed(ctx); err == nil {
-			cursor.serial, err = p.Zones.ReadSealedSerial(ctx, p.Zone)
+			err = p.moveToPresentSerial(ctx)
 		}
 		return err
 	default:
@@ -147,6 +155,37 @@ func (p *pageRead) waitUntilSealed(ctx context.Context) error {
 	return nil
 }
 
+// moveTo sets the cursor to the beginning of the step from serial.
+func (p *pageRead) moveTo(serial uint32, start changelog.Position) {
+	p.start, p.page.Cursor = &start, Cursor{zoneTag: p.page.Cursor.zoneTag, serial: serial}
+	if p.usesPositions {
+		p.page.Cursor.start, p.page.Cursor.hasPosition = start, true
+	}
+}
+
+func (p *pageRead) moveToPresentSerial(ctx context.Context) error {
+	serial, err := p.Zones.ReadSealedSerial(ctx, p.Zone)
+	if err != nil {
+		return err
+	}
+	start, err := p.Zones.FindPosition(ctx, p.Zone, serial, nil)
+	p.moveTo(serial, start)
+	return err
+}
+
+// findStart sets p.start from the serial of the cursor.
+func (p *pageRead) findStart(ctx context.Context) error {
+	findPosition := p.Zones.FindUniquePosition
+	if !p.usesPositions && p.query.Cursor != nil {
+		findPosition = p.Zones.FindPosition // The check can read much of the history, and each page would repeat it.
+	}
+	start, err := findPosition(ctx, p.Zone, p.page.Cursor.serial, p.query.To)
+	if p.start = &start; p.page.Cursor.index == 0 {
+		p.moveTo(p.page.Cursor.serial, start)
+	}
+	return err
+}
+
 // addOldestSteps starts at the present serial if the history is empty.
 func (p *pageRead) addOldestSteps(ctx context.Context) (err error) {
 	if p.page.Cursor.serial, err = p.Zones.ReadSealedSerial(ctx, p.Zone); err != nil {
@@ -159,15 +198,25 @@ func (p *pageRead) addOldestSteps(ctx context.Context) (err error) {
 	isFirst := true
 	return history.VisitSteps(ctx, func(step *changelog.Step) error {
 		if isFirst {
-			p.page.Cursor.serial, isFirst = step.From, false
+			isFirst = false
+			p.moveTo(step.From, step.Start)
 		}
 		return p.addStep(ctx, step)
 	})
 }
 
 func (p *pageRead) addNextSteps(ctx context.Context) error {
-	history, err := p.Zones.OpenChanges(ctx, p.Zone, p.page.Cursor.serial, p.query.To)
-	if err != nil || history == nil {
+	if p.query.To != nil && *p.query.To == p.page.Cursor.serial {
+		return nil
+	}
+	// Generation 0 precedes the first sequencer.
+	if p.start == nil || p.start.Generation == 0 {
+		if err := p.findStart(ctx); err != nil {
+			return err
+		}
+	}
+	history, err := p.Zones.OpenChangesAt(ctx, p.Zone, *p.start, p.query.To)
+	if err != nil {
 		return err
 	}
 	return history.VisitSteps(ctx, func(step *changelog.Step) error { return p.addStep(ctx, step) })
@@ -178,7 +227,7 @@ func (p *pageRead) addStep(ctx context.Context, step *changelog.Step) error {
 	if step.From != cursor.serial {
 		return changelog.ErrNoHistory
 	}
-	err := step.VisitChanges(cursor.index, func(change *changelog.Change) error {
+	err := step.VisitChanges(cursor.index, cursor.getOrder(), func(change *changelog.Change) error {
 		p.examinedCount++
 		change.Removed, change.Added = slices.DeleteFunc(change.Removed, p.isHidden), slices.DeleteFunc(change.Added, p.isHidden)
 		if len(change.Removed)+len(change.Added) == 0 {
@@ -196,7 +245,7 @@ func (p *pageRead) addStep(ctx context.Context, step *changelog.Step) error {
 	if err != nil {
 		return err
 	}
-	cursor.serial, cursor.index = step.To, 0
+	p.moveTo(step.To, step.End)
 	// The last entry of a serial stays a valid cursor for as long as the next serial is kept.
 	if last := len(p.page.Changes) - 1; last >= 0 && p.page.Changes[last].Serial == step.To {
 		p.page.Changes[last].Cursor = *cursor

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -137,6 +138,103 @@ func TestSplitIsNoChange(t *testing.T) {
 	require.Equal(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(summarize(entries))))
 }
 
+func TestChangesOfOneNameKeepTheirOrderAcrossSplits(t *testing.T) {
+	for _, delegationRate := range []int{0, 1} {
+		f := newFixture(t)
+		f.DelegationRate = delegationRate
+		f.Sequencer = f.NewSequencer(f.Memory)
+		f.RunRounds(2)
+		_, start := f.readAll(Query{StartsNow: true}, 10)
+		const parentCount, updateCount = 8, 60
+		for number := range parentCount * updateCount {
+			// The second half of the updates splits a child of the first split point.
+			parent, index := fmt.Sprint("p", number/updateCount), number%updateCount
+			sibling := fmt.Sprintf("host%d.%s%s", index, strings.Repeat("sub.", 2*index/updateCount), parent)
+			f.applyAs("owner", "delete www.sub."+parent, fmt.Sprintf("add www.sub.%s 60 A 192.0.2.%d", parent, index), "add "+sibling+" 60 TXT "+strings.Repeat("x", 50))
+		}
+		f.RunRounds(3)
+		entries, _ := f.readAll(Query{Cursor: &start}, 7)
+		counts := map[string]int{}
+		for _, entry := range entries {
+			for _, record := range entry.Added {
+				if record.Type == "A" {
+					require.Equal(t, fmt.Sprint("192.0.2.", counts[record.Name]), record.Content, record.Name)
+					counts[record.Name]++
+				}
+			}
+		}
+		require.Equal(t, slices.Repeat([]int{updateCount}, parentCount), slices.Collect(maps.Values(counts)))
+	}
+}
+
+func TestCursorOutlastsARepeatedSerial(t *testing.T) {
+	f := newFixture(t)
+	f.RunRounds(2)
+	var expected []string
+	addName := func(label string) {
+		f.applyAs("owner", "add "+label+" 60 A 192.0.2.1")
+		expected = append(expected, "owner "+label+".test. +192.0.2.1")
+		f.RunRounds(3)
+	}
+	addName("read")
+	_, start := f.readAll(Query{}, 10)
+	addName("before")
+	for _, serial := range []uint32{2_000_000_000, 4_000_000_000, start.serial} {
+		f.applyAs("owner", fmt.Sprintf("add test. 60 SOA ns. admin. %d 1 1 1 1", serial))
+		f.RunRounds(3)
+	}
+	_, now := f.readAll(Query{StartsNow: true}, 10)
+	require.Equal(t, start.serial, now.serial)
+	addName("after")
+	for index, query := range []Query{{}, {Cursor: &start}, {Cursor: &now}} {
+		entries, _ := f.readAll(query, 1)
+		require.Equal(t, expected[index:], summarize(entries))
+	}
+	for _, query := range []Query{{From: &start.serial}, {Cursor: &Cursor{zoneTag: start.zoneTag, serial: start.serial}}} {
+		_, err := f.reader.ReadPage(t.Context(), query)
+		require.ErrorIs(t, err, ErrGap)
+		require.ErrorContains(t, err, "more than once")
+	}
+}
+
+func TestCursorOfFormat4ContinuesAfterTheUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.Catalog.GetState().Format = kv.Format4
+	f.RunRounds(2)
+	for number := range 100 {
+		f.applyAs("owner", fmt.Sprintf("add host%d.co%d 60 TXT %s", number, number%4, strings.Repeat("x", 50)))
+	}
+	f.RunRounds(3)
+	f.applyAs("owner", "add last 60 A 192.0.2.1")
+	f.RunRounds(3)
+	expected, end := f.readAll(Query{}, 30)
+	require.Regexp(t, "^1-", end.String())
+	require.NoError(t, f.Catalog.RaiseFormat(t.Context(), kv.Format5))
+	for index, entry := range expected {
+		actual, end := f.readAll(Query{Cursor: &entry.Cursor}, 30)
+		require.Equal(t, summarize(expected[index+1:]), summarize(actual))
+		require.Regexp(t, "^2-", end.String())
+	}
+}
+
+func TestUpdatesWithoutAnEffectAreNotListedAndSeldomGetASerial(t *testing.T) {
+	f := newFixture(t)
+	f.applyAs("owner", "add a 60 A 192.0.2.1")
+	f.RunRounds(3)
+	_, start := f.readAll(Query{}, 10)
+	repeatUpdate := func(count int) (serial uint32) {
+		for range count {
+			f.applyAs("owner", "add a 60 A 192.0.2.1")
+			f.RunRounds(2)
+		}
+		entries, end := f.readAll(Query{Cursor: &start}, 10)
+		require.Empty(t, entries)
+		return end.serial
+	}
+	require.Equal(t, start.serial, repeatUpdate(40))
+	require.Equal(t, start.serial+1, repeatUpdate(80))
+}
+
 func TestChangesOfFormat3HaveNoCredential(t *testing.T) {
 	f := newFixture(t)
 	f.Catalog.GetState().Format = kv.Format3
@@ -174,6 +272,7 @@ func TestLostCursorIsAnError(t *testing.T) {
 
 func FuzzParseQuery(f *testing.F) {
 	f.Add("cursor=1-00000000000000ff-7-3&name=a.test.&limit=5&to=9&wait=15")
+	f.Add("cursor=2-00000000000000ff-7-3-1-4-90")
 	f.Add("from=now")
 	f.Fuzz(func(t *testing.T, text string) {
 		parameters, _ := url.ParseQuery(text)

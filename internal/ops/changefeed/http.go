@@ -17,7 +17,7 @@ import (
 
 const (
 	defaultPageLength = 1000
-	// MaxWait is the longest wait of a request for a change. It is below the timeout of a request that a cell forwards.
+	// MaxWait is the longest wait of a request for a change. It is below the timeout of a request that a cell of kv.Format4 forwards.
 	MaxWait = 15 * time.Second
 	// requestTimeout ends a request to a process that has stopped.
 	requestTimeout = MaxWait + 30*time.Second

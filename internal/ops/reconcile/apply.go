@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -25,8 +27,11 @@ const (
 	targetUpdateInterval = 250 * time.Microsecond
 
 	updateTimeout = 10 * time.Second
-	maxAttempts   = 10
+	// maxAttempts bounds the failures of a read, and the consecutive rounds in which no group gets an outcome.
+	maxAttempts = 10
+	// retryDelay follows an unavailable shard, and conflictDelay a round in which all updates had a conflict.
 	retryDelay    = 500 * time.Millisecond
+	conflictDelay = 50 * time.Millisecond
 	// maxPostponedCount bounds the refused groups that wait for a second attempt.
 	maxPostponedCount = 1024
 )
@@ -41,7 +46,7 @@ type Outcome string
 const (
 	Planned Outcome = "planned"
 	Applied Outcome = "applied"
-	// Kept means that another update has changed the names.
+	// Kept means that another update has written the names.
 	Kept    Outcome = "kept"
 	Refused Outcome = "refused"
 )
@@ -79,6 +84,9 @@ type run struct {
 	mayHaveChanged bool
 	postponed      []*group
 	isLastRound    bool
+	tracker        writeTracker
+	// nextWrites precedes the writes that tracker may lack.
+	nextWrites changelog.Position
 	// shortestUpdate is the least time that an applied update has taken, or 0. It follows the distance to the farthest cell, and no queue.
 	shortestUpdate time.Duration
 }
@@ -86,7 +94,8 @@ type run struct {
 // Apply passes each change to report, in the order of their names, once it has its outcome. If updater is nil, it only plans them.
 // After ErrIncomplete, a new Plan with the same Since holds what is left.
 func (p *Plan) Apply(ctx context.Context, updater *Updater, report func(*Change) error) (Summary, error) {
-	r := &run{Plan: p, updater: updater, report: report}
+	r := &run{Plan: p, updater: updater, report: report, nextWrites: p.snapshotStart}
+	r.tracker = writeTracker{hasher: &p.hasher, open: map[string]*group{}, later: map[uint64]writeFlags{}}
 	err := r.applyAll(ctx)
 	if err == nil && r.summary.RefusedCount > 0 {
 		err = fmt.Errorf("zone %s has refused %d of the changes: %w", p.served.Name, r.summary.RefusedCount, catalog.ErrInvalid)
@@ -127,36 +136,66 @@ func (r *run) applyAll(ctx context.Context) error {
 
 // applyGroups reports the groups that have an outcome, also after an error.
 func (r *run) applyGroups(ctx context.Context, groups []*group) error {
-	routed, err := r.readGroups(ctx, groups...)
-	if err != nil {
-		return err
+	if !r.isLastRound {
+		r.tracker.openGroups(groups)
 	}
-	// The updates of one stripe would fail each other's conditions, so they take turns.
-	var stripes []string
-	byStripe := map[string][]*group{}
-	for _, current := range groups {
-		if current.Outcome == Planned && r.updater != nil {
-			stripe := string(routed.Layout.Route(current.names[0].name).Stripe)
-			if byStripe[stripe] = append(byStripe[stripe], current); len(byStripe[stripe]) == 1 {
-				stripes = append(stripes, stripe)
-			}
-		}
-	}
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(max(minConcurrency, int(r.shortestUpdate/targetUpdateInterval)))
-	for _, stripe := range stripes {
-		tasks.Go(func() (err error) {
-			for index := 0; index < len(byStripe[stripe]) && err == nil; index++ {
-				err = r.applyGroup(taskContext, byStripe[stripe][index], index > 0)
-			}
-			return err
-		})
-	}
-	err = tasks.Wait()
+	err := r.applyInRounds(ctx, slices.Clone(groups))
 	for _, current := range groups {
 		err = cmp.Or(err, r.reportGroup(current))
 	}
 	return err
+}
+
+func (r *run) applyInRounds(ctx context.Context, pending []*group) error {
+	hasOutcome := func(current *group) bool { return current.Outcome != Planned }
+	for idleRoundCount := 0; len(pending) > 0; {
+		previousCount := len(pending)
+		routed, err := r.readGroups(ctx, pending)
+		if err == nil && slices.ContainsFunc(pending, func(current *group) bool { return current.mayBeApplied && current.Outcome == Kept }) {
+			// The write may be a late update of the run itself, which the read has preceded.
+			routed, err = r.readGroups(ctx, pending)
+		}
+		if err != nil || r.updater == nil {
+			return err
+		}
+		if pending = slices.DeleteFunc(pending, hasOutcome); idleRoundCount == maxAttempts {
+			return refuseContended(pending)
+		}
+		if err := r.applyRound(ctx, pending, routed); err != nil {
+			return err
+		}
+		if pending = slices.DeleteFunc(pending, hasOutcome); len(pending) < previousCount {
+			idleRoundCount = 0
+		} else if idleRoundCount++; r.zones.Store.Sleep(ctx, conflictDelay) != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// refuseContended does not keep groups, because no update has written their names.
+func refuseContended(groups []*group) error {
+	for _, current := range groups {
+		if current.mayBeApplied {
+			return fmt.Errorf("update %s: %w", zone.FormatName(current.names[0].name), current.failure)
+		}
+		current.Outcome, current.Reason = Refused, "other updates keep using its stripe"
+	}
+	return nil
+}
+
+// applyRound sends one update for each stripe, since a second one would fail its condition.
+func (r *run) applyRound(ctx context.Context, groups []*group, routed *update.RoutedStripes) error {
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(max(minConcurrency, int(r.shortestUpdate/targetUpdateInterval)))
+	isTaken := map[string]bool{}
+	for _, current := range groups {
+		if stripe := string(routed.Layout.Route(current.names[0].name).Stripe); !isTaken[stripe] {
+			isTaken[stripe] = true
+			tasks.Go(func() error { return r.applyGroup(taskContext, current) })
+		}
+	}
+	return tasks.Wait()
 }
 
 func (r *run) reportGroup(current *group) error {
@@ -164,11 +203,13 @@ func (r *run) reportGroup(current *group) error {
 	if current.Outcome == Applied && (r.shortestUpdate == 0 || current.updateDuration < r.shortestUpdate) {
 		r.shortestUpdate = current.updateDuration
 	}
+	if current.Outcome == Refused && !r.isLastRound && len(r.postponed) < maxPostponedCount {
+		r.postponed = append(r.postponed, current)
+		return nil
+	}
+	r.tracker.closeGroup(current)
 	switch outcome := current.Outcome; {
 	case outcome == unchanged || outcome == Planned && r.updater != nil:
-		return nil
-	case outcome == Refused && !r.isLastRound && len(r.postponed) < maxPostponedCount:
-		r.postponed = append(r.postponed, current)
 		return nil
 	case outcome == Refused:
 		r.summary.RefusedCount++
@@ -181,72 +222,68 @@ func (r *run) reportGroup(current *group) error {
 	return r.report(&current.Change)
 }
 
-// readGroups evaluates groups on their present records.
-func (r *run) readGroups(ctx context.Context, groups ...*group) (routed *update.RoutedStripes, err error) {
+// readGroups evaluates groups on their present records, and on every write that precedes those.
+func (r *run) readGroups(ctx context.Context, groups []*group) (routed *update.RoutedStripes, err error) {
 	var names [][]byte
 	for _, current := range groups {
 		for index := range current.names {
 			names = append(names, current.names[index].name)
 		}
 	}
+	var state *catalog.State
+	var journalEnds []uint64
 	for attempt := 1; ; attempt++ {
-		routed, err = update.ReadRouted(ctx, r.zones.Store, r.zones.Catalog, r.served, names...)
-		if err == nil || attempt == maxAttempts || r.zones.Store.Sleep(ctx, retryDelay) != nil {
+		if routed, state, err = r.readNames(ctx, names); err == nil {
+			journalEnds, err = r.zones.GetLog().VisitLatestWrites(ctx, r.served, &r.nextWrites, r.tracker.addWrites)
+			err = r.describeHistoryError(err)
+		}
+		if err == nil || errors.Is(err, catalog.ErrConflict) || errors.Is(err, changelog.ErrNoHistory) || attempt == maxAttempts ||
+			r.zones.Store.Sleep(ctx, retryDelay) != nil {
 			break
 		}
 	}
+	for index := 0; index < len(groups) && err == nil; index++ {
+		err = groups[index].evaluate(r.Plan, state, routed, journalEnds)
+	}
+	return routed, err
+}
+
+func (r *run) readNames(ctx context.Context, names [][]byte) (*update.RoutedStripes, *catalog.State, error) {
+	routed, err := update.ReadRouted(ctx, r.zones.Store, r.zones.Catalog, r.served, names...)
 	if err != nil {
-		return nil, fmt.Errorf("read the names that differ: %w", err)
+		return nil, nil, fmt.Errorf("read the names that differ: %w", err)
 	}
 	state, err := r.zones.Catalog.WaitForVersion(ctx, routed.CatalogVersion)
 	if err == nil && state.FindZoneByID(r.served.ID) == nil {
 		err = fmt.Errorf("zone %s was replaced or deleted meanwhile: %w", r.served.Name, catalog.ErrConflict)
 	}
-	for index := 0; index < len(groups) && err == nil; index++ {
-		err = groups[index].evaluate(r.Plan, state, routed)
-	}
-	return routed, err
+	return routed, state, err
 }
 
-// applyGroup gives a planned group its outcome, or returns an error that ends the run.
-func (r *run) applyGroup(ctx context.Context, current *group, isOutdated bool) error {
-	var result update.Result
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		if isOutdated || attempt > 0 {
-			if _, err := r.readGroups(ctx, current); err != nil || current.Outcome != Planned {
-				return err
-			}
-		}
-		switch {
-		case attempt < maxAttempts:
-		case current.mayBeApplied:
-			return fmt.Errorf("update %s: %w", zone.FormatName(current.names[0].name), result.Err)
-		default:
-			current.Outcome, current.Reason = Kept, "other updates keep changing its stripe"
-			return nil
-		}
-		// An update that is abandoned would delay the other writers of its stripe.
-		updateContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
-		current.request.Credential = r.updater.Credential
-		startedAt := time.Now()
-		result = r.updater.Coordinator.Apply(updateContext, current.request)
-		current.updateDuration = time.Since(startedAt)
-		cancel()
-		rejected, isRejected := errors.AsType[*update.VerdictError](result.Err)
-		switch {
-		case result.RCode == dns.RcodeSuccess:
-			current.Outcome, current.mayBeApplied = Applied, true
-			return nil
-		case result.RCode == dns.RcodeServerFailure:
-			current.mayBeApplied = true
-			_ = r.zones.Store.Sleep(ctx, retryDelay) // The loop checks ctx.
-		case isRejected && rejected.Reason == zone.ReasonVersionDiffers:
-		case isRejected || errors.As(result.Err, new(*zone.UpdateError)):
-			current.Outcome, current.Reason = Refused, result.Reason
-			return nil
-		default:
-			return result.Err
-		}
+// applyGroup sends the update of a planned group. It stays planned if it needs another round. An error ends the run.
+func (r *run) applyGroup(ctx context.Context, current *group) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	// An update that is abandoned would delay the other writers of its stripe.
+	updateContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
+	defer cancel()
+	current.request.Credential = r.updater.Credential
+	startedAt := time.Now()
+	result := r.updater.Coordinator.Apply(updateContext, current.request)
+	current.updateDuration, current.failure = time.Since(startedAt), result.Err
+	rejected, isRejected := errors.AsType[*update.VerdictError](result.Err)
+	switch {
+	case result.RCode == dns.RcodeSuccess:
+		current.Outcome, current.mayBeApplied = Applied, true
+	case result.RCode == dns.RcodeServerFailure:
+		current.mayBeApplied = true
+		return r.zones.Store.Sleep(ctx, retryDelay)
+	case isRejected && (rejected.Reason == zone.ReasonVersionDiffers || rejected.Reason == zone.ReasonWritten):
+	case isRejected || errors.As(result.Err, new(*zone.UpdateError)):
+		current.Outcome, current.Reason = Refused, result.Reason
+	default:
+		return result.Err
+	}
+	return nil
 }

@@ -23,20 +23,36 @@ type group struct {
 	request update.Request
 	// mayBeApplied says that an update of the group has succeeded, or has had an unknown outcome.
 	mayBeApplied bool
+	// writes holds those at and below the root that have followed the start of the snapshot.
+	writes writeFlags
+	// failure is that of its last update.
+	failure error
 	// updateDuration is the time that its last update has taken.
 	updateDuration time.Duration
 }
 
-// evaluate sets g.Change and g.request from a read of the names.
-func (g *group) evaluate(p *Plan, state *catalog.State, routed *update.RoutedStripes) error {
+// getRoot returns the name of the group's stripe. It need not be among the names that differ.
+func (g *group) getRoot() []byte {
+	first := &g.names[0]
+	return first.name[len(first.name)-first.rootSize:]
+}
+
+// isWritten also covers the names of the group that do not differ, such as the delegation of new glue. The names below a split point
+// are other groups, which the run itself may have written.
+func (g *group) isWritten(p *Plan, routed *update.RoutedStripes) bool {
+	servedRoute, inputRoute := routed.Layout.Route(g.getRoot()), p.inputLayout.Route(g.getRoot())
+	return g.writes&writtenAt != 0 || g.writes&writtenBelow != 0 && !servedRoute.IsSplitPoint() && !inputRoute.IsSplitPoint()
+}
+
+// evaluate sets g.Change and g.request from a read of the names, and the following one of the journals.
+func (g *group) evaluate(p *Plan, state *catalog.State, routed *update.RoutedStripes, journalEnds []uint64) error {
 	apex, next := p.served.Layout.Apex, Change{Outcome: Planned}
 	g.request = update.Request{Update: &zone.Update{Zone: apex, IsStrict: true, KeepsTransferable: true}}
 	isRead, stored := map[string]bool{}, map[string][]zone.Record{}
 	for index := range g.names {
 		name := &g.names[index]
 		if stripe := string(routed.Layout.Route(name.name).Stripe); !isRead[stripe] {
-			result := routed.GetResult(name.name)
-			records, err := zone.ListRecords(result.Value, apex)
+			records, err := zone.ListRecords(routed.GetResult(name.name).Value, apex)
 			if err != nil {
 				return err
 			}
@@ -45,16 +61,15 @@ func (g *group) evaluate(p *Plan, state *catalog.State, routed *update.RoutedStr
 					stored[string(record.Name)] = append(stored[string(record.Name)], record)
 				}
 			}
-			version := update.MakeVersion(state, p.served, routed.Layout, name.name, result.Version)
-			isRead[stripe], g.request.Conditions = true, append(g.request.Conditions, update.Condition{Name: name.name, Version: version, IgnoresUseCount: true})
+			isRead[stripe], g.request.Conditions = true, append(g.request.Conditions, update.MakeUnwrittenCondition(state, p.served, routed, name.name, journalEnds))
 		}
 		current := stored[string(name.name)]
 		present := p.hasher.digestRecords(current)
 		if present == name.input {
 			continue
 		}
-		if name.isChanged || present != name.served {
-			next.Outcome, next.Reason = Kept, fmt.Sprintf("an update has changed it after serial %d", p.Since)
+		if name.isChanged || present != name.served || g.isWritten(p, routed) {
+			next.Outcome, next.Reason = Kept, fmt.Sprintf("an update has written it after serial %d", p.Since)
 		}
 		g.addDifference(&p.hasher, &next, current, name.listRecords())
 	}

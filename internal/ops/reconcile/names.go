@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"github.com/stripedns/stripedns/internal/base/wire"
@@ -69,8 +70,10 @@ func (h *hasher) digestRecords(records []zone.Record) (result digest) {
 type nameDifference struct {
 	name          []byte
 	input, served digest
-	// isChanged says that the history has a change of the name between Plan.Since and the snapshot.
+	// isChanged says that an update has written the name after Plan.Since.
 	isChanged bool
+	// rootSize is the size of the suffix of name that all names of its group share.
+	rootSize int
 	// encodedRecords holds those of the input.
 	encodedRecords []byte
 	// servedTypes holds the type of each served record. encode omits it.
@@ -80,7 +83,7 @@ type nameDifference struct {
 func (d *nameDifference) encode() []byte {
 	var w wire.Writer
 	w.PutBytes(d.name)
-	w.PutNumbers(d.input.sum, uint64(d.input.recordCount), d.served.sum, uint64(d.served.recordCount))
+	w.PutNumbers(d.input.sum, uint64(d.input.recordCount), d.served.sum, uint64(d.served.recordCount), uint64(d.rootSize))
 	w.PutFlags(d.isChanged)
 	w.PutBytes(d.encodedRecords)
 	return w
@@ -89,6 +92,7 @@ func (d *nameDifference) encode() []byte {
 func decodeDifference(encoded []byte) (d nameDifference) {
 	r := wire.MakeReader(encoded)
 	d.name, d.input, d.served = r.ReadBytes(), digest{r.ReadNumber(), int64(r.ReadNumber())}, digest{r.ReadNumber(), int64(r.ReadNumber())}
+	d.rootSize = int(r.ReadNumber())
 	r.ReadFlags(&d.isChanged)
 	d.encodedRecords = r.ReadBytes()
 	return d
@@ -158,7 +162,12 @@ func (s *nameSorter) add(ctx context.Context, from side, records []zone.Record) 
 			count++
 		}
 		run := records[:count]
-		sum := s.hasher.digestRecords(run)
+		var sum digest
+		if from != sideChanged {
+			sum = s.hasher.digestRecords(run)
+		} else if slices.ContainsFunc(run, func(record zone.Record) bool { return !s.hasher.isMaintained(&record) }) {
+			sum.recordCount = 1 // A written record may have no data.
+		}
 		if records = records[count:]; sum.recordCount == 0 {
 			continue
 		}

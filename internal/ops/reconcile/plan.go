@@ -4,9 +4,10 @@
 // The input and a snapshot of the zone are sorted together by name, in temporary files. A served name takes only a digest there
 // (plan.go). The names that differ are sorted again, into groups that one update changes atomically.
 //
-// The file shows the zone as it should be at one serial, and no later update may be lost to it. The history names what has changed from
-// that serial up to the snapshot. Each update then reads its names again, compares them with the snapshot, and is conditional on the
-// versions that it has read (apply.go). A group that has changed in either interval is kept, and reported.
+// The file shows the zone as it should be at one serial, and no later update may be lost to it, even one that has changed nothing. The
+// history names what was written from that serial up to the start of the snapshot. Each round of updates then reads its names again, and
+// after them the latest writes (writes.go). Each update is conditional on the versions that were read, and on the absence of a further
+// write in the journal (apply.go). A group that was written in any of these intervals is kept, and reported.
 package reconcile
 
 import (
@@ -52,6 +53,11 @@ type Plan struct {
 	zones  *zoneio.Cluster
 	served *catalog.Zone
 	hasher hasher
+	// inputLayout is the one that an import would have.
+	inputLayout zone.Layout
+	// sinceStart follows Since in the history. snapshotStart precedes every write that the snapshot lacks.
+	sinceStart    *changelog.Position
+	snapshotStart changelog.Position
 	// groups has the nameDifferences of each group under one key.
 	groups *zonefile.Sorter
 	// differenceCount counts those names. deletedCount is the number of records by which their RRsets shrink, and servedCount that of all.
@@ -65,14 +71,15 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, source zoneio.Source, 
 		if p.served, p.hasher = served, newHasher(served); options.Since == nil {
 			return nil
 		}
-		_, err := p.openHistory(ctx, *options.Since, nil)
-		return err
+		start, err := zones.FindUniquePosition(ctx, served, *options.Since, nil)
+		p.Since, p.sinceStart = *options.Since, &start
+		return p.describeHistoryError(err)
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer inspection.Close()
-	p.Input, p.groups = inspection.Summary, inspection.Content.NewSorter(false)
+	p.Input, p.groups, p.inputLayout = inspection.Summary, inspection.Content.NewSorter(false), inspection.Content.Layout
 	if err := zones.RunOnZone(ctx, p.served, func() error { return p.compare(ctx, inspection, &options) }); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -82,11 +89,14 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, source zoneio.Source, 
 // Close releases the temporary files.
 func (p *Plan) Close() error { return p.groups.Close() }
 
-func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, options *Options) error {
+func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, options *Options) (err error) {
 	names := newNameSorter(inspection.Content, &p.hasher)
 	defer names.Close()
 	var scannedCount atomic.Int64
-	err := inspection.Compare(ctx, func(records []zone.Record) error { return names.add(ctx, sideInput, records) }, func(records []zone.Record) error {
+	if p.snapshotStart, err = p.zones.GetLog().ReadEnd(ctx, p.served); err != nil {
+		return err
+	}
+	err = inspection.Compare(ctx, func(records []zone.Record) error { return names.add(ctx, sideInput, records) }, func(records []zone.Record) error {
 		if options.MaxServedCount > 0 && scannedCount.Add(int64(len(records))) > options.MaxServedCount {
 			return fmt.Errorf("it has over %d records, so %w", options.MaxServedCount, ErrZoneTooLarge)
 		}
@@ -96,19 +106,20 @@ func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, optio
 		return err
 	}
 	var risks []error
-	since := options.Since
-	if since == nil {
-		if since, err = inspection.FindExportSerial(ctx); errors.Is(err, zoneio.ErrOutdatedExport) {
+	if options.Since == nil {
+		if err = p.chooseSince(ctx, inspection); errors.Is(err, zoneio.ErrOutdatedExport) {
 			risks = append(risks, fmt.Errorf("the input does not have the serial of its export, or the history lacks it; %w", err))
 		} else if err != nil {
 			return err
 		}
 	}
-	p.Since = *cmp.Or(since, &inspection.StartSerial)
-	if err := p.addChangedNames(ctx, names, inspection.Serial); err != nil {
-		return err
+	err = p.zones.GetLog().VisitWrites(ctx, p.served, *p.sinceStart, p.snapshotStart, func(written []zone.Record) error {
+		return names.add(ctx, sideChanged, written)
+	})
+	if err != nil {
+		return p.describeHistoryError(err)
 	}
-	if err := p.sortDifferences(ctx, names, &inspection.Content.Layout); err != nil || p.differenceCount == 0 || options.AcceptRisk == nil {
+	if err := p.sortDifferences(ctx, names); err != nil || p.differenceCount == 0 || options.AcceptRisk == nil {
 		return err
 	}
 	for _, risk := range append(risks, inspection.ListRisks(ctx, p.deletedCount, p.servedCount)...) {
@@ -119,33 +130,31 @@ func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, optio
 	return nil
 }
 
-func (p *Plan) openHistory(ctx context.Context, first uint32, last *uint32) (*changelog.History, error) {
-	history, err := p.zones.OpenChanges(ctx, p.served, first, last)
-	if err != nil {
-		return nil, fmt.Errorf("read the changes of zone %s since serial %d: %w", p.served.Name, first, err)
-	}
-	return history, nil
-}
-
-// addChangedNames adds the names that have changed from p.Since up to the serial last.
-func (p *Plan) addChangedNames(ctx context.Context, names *nameSorter, last uint32) error {
-	history, err := p.openHistory(ctx, p.Since, &last)
-	if err != nil || history == nil {
+// chooseSince takes the serial of an export, whose content shows which occurrence it is, or else the start of inspection.
+func (p *Plan) chooseSince(ctx context.Context, inspection *zoneio.Inspection) error {
+	p.Since, p.sinceStart = inspection.StartSerial, &inspection.Start
+	serial, err := inspection.FindExportSerial(ctx)
+	if err != nil || serial == nil {
 		return err
 	}
-	return history.VisitSteps(ctx, func(step *changelog.Step) error {
-		return step.VisitChanges(0, func(change *changelog.Change) error {
-			return names.add(ctx, sideChanged, slices.Concat(change.Removed, change.Added))
-		})
-	})
+	start, err := p.zones.FindPosition(ctx, p.served, *serial, nil)
+	p.Since, p.sinceStart = *serial, &start
+	return p.describeHistoryError(err)
+}
+
+func (p *Plan) describeHistoryError(err error) error {
+	if err != nil {
+		return fmt.Errorf("read the changes of zone %s since serial %d: %w", p.served.Name, p.Since, err)
+	}
+	return nil
 }
 
 // sortDifferences fills p.groups.
-func (p *Plan) sortDifferences(ctx context.Context, names *nameSorter, inputLayout *zone.Layout) error {
+func (p *Plan) sortDifferences(ctx context.Context, names *nameSorter) error {
 	writer := p.groups.NewWriter()
 	var pending []nameDifference
 	addPending := func() error {
-		err := p.addToGroups(ctx, writer, pending, inputLayout)
+		err := p.addToGroups(ctx, writer, pending)
 		pending = pending[:0]
 		return err
 	}
@@ -170,7 +179,7 @@ func (p *Plan) sortDifferences(ctx context.Context, names *nameSorter, inputLayo
 }
 
 // addToGroups takes the deeper of a name's stripes in the input and in the served zone for its group, which therefore fits one stripe.
-func (p *Plan) addToGroups(ctx context.Context, writer *zonefile.SortWriter, names []nameDifference, inputLayout *zone.Layout) error {
+func (p *Plan) addToGroups(ctx context.Context, writer *zonefile.SortWriter, names []nameDifference) error {
 	// The input does not show whether a subtree that it deletes is split, and this process may not know.
 	var deleted [][]byte
 	layout := p.zones.Catalog.GetLayout(p.served)
@@ -182,8 +191,8 @@ func (p *Plan) addToGroups(ctx context.Context, writer *zonefile.SortWriter, nam
 	routed, err := update.ReadRouted(ctx, p.zones.Store, p.zones.Catalog, p.served, deleted...)
 	for index := 0; index < len(names) && err == nil; index++ {
 		name := names[index].name
-		size := max(len(routed.Layout.Route(name).Stripe), len(inputLayout.Route(name).Stripe))
-		err = writer.Add(ctx, makeSortKey(name[len(name)-size:]), names[index].encode())
+		names[index].rootSize = max(len(routed.Layout.Route(name).Stripe), len(p.inputLayout.Route(name).Stripe))
+		err = writer.Add(ctx, makeSortKey(name[len(name)-names[index].rootSize:]), names[index].encode())
 	}
 	return err
 }

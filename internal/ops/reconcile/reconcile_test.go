@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
+	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -272,5 +274,117 @@ func TestAdditionOfAnotherTypeOffsetsNoDeletion(t *testing.T) {
 		require.ErrorContains(f.t, err, "at least 40 of")
 		options.ExpectedDeletions = new(uint32(40))
 		require.Len(f.t, f.reconcile(text, options), 40)
+	})
+}
+
+// Each case has updates after which the names are as the plan has seen them, or which change a name that does not differ.
+func TestUpdatesThatLeaveNoDifferenceAreKept(t *testing.T) {
+	const delegation, address = "shop NS ns.shop\n", "shop A 192.0.2.1\n"
+	for name, test := range map[string]struct {
+		served, input, result string
+		updates               [][]string
+	}{
+		"creation and deletion":        {"", delegation, "", [][]string{{"add shop 300 NS ns.shop"}, {"delete shop NS"}}},
+		"deletion of the delegation":   {delegation, delegation + "ns.shop A 192.0.2.1\n", "", [][]string{{"delete shop NS"}}},
+		"same delegation":              {delegation, "", delegation, [][]string{{"delete shop NS", "add shop 300 NS ns.shop"}}},
+		"same address":                 {address, "", address, [][]string{{"add shop 300 A 192.0.2.1"}}},
+		"deletion of an absent name":   {"", address, "", [][]string{{"delete shop"}}},
+		"deletion of an absent RRset":  {"", address, "", [][]string{{"delete shop A"}}},
+		"same address beside a change": {address, "", address + "other A 192.0.2.1\n", [][]string{{"add shop 300 A 192.0.2.1", "add other 300 A 192.0.2.1"}}},
+	} {
+		for _, moment := range []string{"before the plan", "after the plan", "before the write"} {
+			for _, isSigned := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " ", moment, " signed ", isSigned), func(t *testing.T) {
+					runTest(t, apexText+test.served, func(f *fixture) {
+						if isSigned {
+							f.client.Sign(origin, dnssec.NSEC3OptOut)
+						}
+						since, hasSent := f.readSerial(), atomic.Bool{}
+						sendUpdates := func(now string) {
+							if now == moment && !hasSent.Swap(true) {
+								for _, changes := range test.updates {
+									f.client.Update(origin, changes...)
+								}
+							}
+						}
+						sendUpdates("before the plan")
+						plan, err := f.makePlan(apexText+test.input, Options{Since: &since})
+						require.NoError(f.t, err)
+						sendUpdates("after the plan")
+						f.Store.WriteHook = func(kv.Write) kvtest.Fault {
+							sendUpdates("before the write")
+							return kvtest.NoFault
+						}
+						lines, err := f.apply(plan)
+						require.NoError(f.t, err)
+						require.True(f.t, hasSent.Load())
+						require.Regexp(f.t, `^kept (ns\.)?shop`, lines[len(lines)-1])
+						f.expectContent(apexText + test.result)
+					})
+				})
+			}
+		}
+	}
+}
+
+func (f *fixture) readSerial() uint32 {
+	served := f.client.Catalog.GetState().ListZones()[0]
+	time.Sleep(time.Second)
+	require.NoError(f.t, f.client.Transfer.WaitForSerial(f.t.Context(), served))
+	serial, err := f.client.Transfer.ReadSealedSerial(f.t.Context(), served)
+	require.NoError(f.t, err)
+	return serial
+}
+
+func (f *fixture) setSerial(serial uint32) {
+	f.client.Update(origin, fmt.Sprintf("add test. 300 SOA ns.invalid. admin.test. %d 7200 3600 1209600 300", serial))
+	require.Equal(f.t, serial, f.readSerial())
+}
+
+func TestRepeatedSerialIsRefused(t *testing.T) {
+	runTest(t, apexText, func(f *fixture) {
+		f.setSerial(100)
+		f.client.Update(origin, "add later 300 A 192.0.2.1")
+		require.EqualValues(f.t, 101, f.readSerial())
+		for _, serial := range []uint32{2_000_000_000, 4_000_000_000, 100} {
+			f.setSerial(serial)
+		}
+		_, err := f.makePlan(apexText, Options{Since: new(uint32(100))})
+		require.ErrorIs(f.t, err, changelog.ErrAmbiguousSerial)
+		f.setSerial(102)
+		require.Equal(f.t, []string{"applied later.test."}, f.reconcile(apexText, Options{Since: new(uint32(102))}))
+	})
+}
+
+func TestDelegationAtASplitPointDoesNotConflictWithItsChildren(t *testing.T) {
+	hosts, delegation := apexText+"$GENERATE 1-300 host$.corp A 192.0.2.7\n", apexText+"corp NS ns.example.\n"
+	runTest(t, hosts, func(f *fixture) {
+		f.client.Sign(origin, dnssec.NSEC)
+		f.Store.WriteHook = func(kv.Write) kvtest.Fault {
+			time.Sleep(time.Millisecond)
+			return kvtest.NoFault
+		}
+		for _, text := range []string{delegation, hosts, delegation} {
+			require.NotContains(f.t, f.reconcile(text, Options{}), "kept corp.test.")
+			f.expectContent(text)
+		}
+	})
+}
+
+func TestContendedGroupIsAFailure(t *testing.T) {
+	runTest(t, apexText+"a A 192.0.2.1\n", func(f *fixture) {
+		plan, err := f.makePlan(apexText+"a A 192.0.2.2\nb A 192.0.2.2\n", Options{})
+		require.NoError(f.t, err)
+		key := f.GetKey("a.test.")
+		f.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if write.Key == key {
+				shard := key.Shard(f.Catalog.GetState().ShardCount)
+				f.client.Store.Write(f.t.Context(), kv.Write{Kind: kv.WriteBatch, Shard: shard, CatalogVersion: kv.AnyCatalog, Items: []kv.Item{update.MakeRewrite(key)}})
+			}
+			return kvtest.NoFault
+		}
+		lines, err := f.apply(plan)
+		require.ErrorIs(f.t, err, ErrIncomplete)
+		require.Equal(f.t, []string{"applied b.test.", "refused a.test."}, lines)
 	})
 }

@@ -22,9 +22,11 @@ const (
 	// groupsPerUpdate keeps the locks of one update short, so that the zone's other updates continue.
 	groupsPerUpdate = 64
 	concurrency     = 4
-	updateTimeout   = 10 * time.Second
-	maxAttempts     = 10
-	retryDelay      = 500 * time.Millisecond
+	// groupsPerRound keeps the part of the journals short that their leaders check.
+	groupsPerRound = 1024
+	updateTimeout  = 10 * time.Second
+	maxAttempts    = 10
+	retryDelay     = 500 * time.Millisecond
 )
 
 // group holds the RRsets that are reverted atomically: those of a name, or of a delegation with its glue.
@@ -41,10 +43,23 @@ type ApplyFunc func(context.Context, update.Request) update.Result
 // Apply reverts the RRsets that are not kept. It sets KeptBecause of those that have changed since the plan, or that the zone
 // refuses. After an error, a new Plan for the same range holds what is left.
 //
-// Only the history shows whether an RRset has changed, and it lags. Each round therefore reads the stripes, then the history,
-// and then requires that the stripes still have the versions that it has read.
-func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) (err error) {
-	remaining := slices.DeleteFunc(slices.Clone(p.RRsets), func(rrset *RRset) bool { return rrset.KeptBecause != "" })
+// Only the history shows whether an RRset has changed, and it lags. Each round therefore reads the stripes, then the latest writes,
+// and then requires that the stripes have not been written since.
+func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) error {
+	planned := slices.DeleteFunc(slices.Clone(p.RRsets), func(rrset *RRset) bool { return rrset.KeptBecause != "" })
+	for groups := range slices.Chunk(p.listGroups(planned), groupsPerRound) {
+		var rrsets []*RRset
+		for _, current := range groups {
+			rrsets = append(rrsets, current.rrsets...)
+		}
+		if err := p.applyInRounds(ctx, apply, rrsets); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Plan) applyInRounds(ctx context.Context, apply ApplyFunc, remaining []*RRset) (err error) {
 	for idleRoundCount := 0; len(remaining) > 0 && idleRoundCount < maxAttempts; idleRoundCount++ {
 		previousCount := len(remaining)
 		if remaining, err = p.refreshRRsets(ctx, remaining); err == nil {
@@ -177,7 +192,7 @@ func (p *Plan) listConditions(groups []*group) (conditions []update.Condition) {
 	isListed := map[string]bool{}
 	addCondition := func(name []byte) {
 		if stripe := p.stripes[string(name)]; !isListed[stripe.name] {
-			isListed[stripe.name], conditions = true, append(conditions, update.Condition{Name: name, Version: stripe.version, IgnoresUseCount: true})
+			isListed[stripe.name], conditions = true, append(conditions, stripe.condition)
 		}
 	}
 	for _, current := range groups {

@@ -1,7 +1,7 @@
 // Package undo reverts the changes that a range of serials has made to a zone, and keeps the later ones.
 //
-// The unit of a decision is the RRset. One that a later serial has changed is kept, and so is everything at or below a delegation
-// that a later serial has changed: a name that was registered again must not get the DS records or the glue of its former owner.
+// The unit of a decision is the RRset. One that a later update has written, even with the same records, is kept. So is everything at or below a
+// delegation that a later update has written: a name that was registered again must not get the DS records or the glue of its former owner.
 // The rest is reverted by ordinary updates, each on the condition that the stripes of its RRsets and of the delegations above them
 // have not been written since they were compared with the history.
 package undo
@@ -20,7 +20,6 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
-	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -83,19 +82,20 @@ type Plan struct {
 	zones  *zoneio.Cluster
 	served *catalog.Zone
 	byKey  map[rrsetKey]*RRset
-	// later says, for each RRset of byKey and each delegation that can be at or above it, whether a serial after the range has changed it.
+	// later says, for each RRset of byKey and each delegation that can be at or above it, whether an update after the range has written it.
+	// It also has the type ANY for their names.
 	later map[rrsetKey]bool
 	// nameServers holds the NS records that each name of the plan, and each of its ancestors, had when it was read.
 	nameServers map[string][]zone.Record
 	// stripes has the last read of the stripe of each of those names.
 	stripes map[string]stripeRead
-	// newestSerial is the last one that byKey and later include.
-	newestSerial uint32
+	// nextWrites precedes the writes that later may lack.
+	nextWrites changelog.Position
 }
 
 type stripeRead struct {
-	name    string
-	version dnswire.Version
+	name      string
+	condition update.Condition
 }
 
 // MakePlan plans to revert the changes after serial from, up to and including serial to. It changes nothing.
@@ -107,21 +107,23 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone, 
 		return nil, fmt.Errorf("the range ends at serial %d, expected a serial after %d", to, from)
 	}
 	p := &Plan{zones: zones, served: served, byKey: map[rrsetKey]*RRset{}, later: map[rrsetKey]bool{}, nameServers: map[string][]zone.Record{}}
-	p.stripes, p.newestSerial = map[string]stripeRead{}, from
-	if err := p.readDeltas(ctx, &to, p.addToRange); err != nil {
+	p.stripes = map[string]stripeRead{}
+	if err := p.readRange(ctx, from, to); err != nil {
 		return nil, err
 	}
 	for key, rrset := range p.byKey {
-		p.later[key] = false
+		p.later[key], p.later[rrsetKey{key.name, dns.TypeANY}] = false, false
 		for _, name := range p.listAncestry(rrset.Name) {
-			p.later[rrsetKey{string(name), dns.TypeNS}] = false
+			p.later[rrsetKey{string(name), dns.TypeNS}], p.later[rrsetKey{string(name), dns.TypeANY}] = false, false
 		}
 	}
 	p.RRsets = slices.SortedFunc(maps.Values(p.byKey), func(a, b *RRset) int {
 		return zone.CompareRecords(&zone.Record{Name: a.Name, Type: a.Type}, &zone.Record{Name: b.Name, Type: b.Type})
 	})
-	if _, err := p.refreshRRsets(ctx, p.RRsets); err != nil {
-		return nil, err
+	for batch := range slices.Chunk(p.RRsets, namesPerRead) {
+		if _, err := p.refreshRRsets(ctx, batch); err != nil {
+			return nil, err
+		}
 	}
 	p.RRsets = slices.DeleteFunc(p.RRsets, (*RRset).isReverted)
 	return p, nil
@@ -129,13 +131,7 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone, 
 
 // refreshRRsets reads rrsets, and sets KeptBecause of those with a conflict. It returns those that are still to be reverted.
 func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []*RRset, _ error) {
-	for batch := range slices.Chunk(rrsets, namesPerRead) {
-		if err := p.readCurrent(ctx, batch); err != nil {
-			return nil, err
-		}
-	}
-	// Whatever those reads have seen is in the history now.
-	if err := p.readDeltas(ctx, nil, p.addLater); err != nil {
+	if err := p.readCurrent(ctx, rrsets); err != nil {
 		return nil, err
 	}
 	for _, rrset := range rrsets {
@@ -149,19 +145,22 @@ func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []
 	return remaining, nil
 }
 
-// readDeltas visits the deltas from p.newestSerial up to the serial last. If that is nil, they hold every update that was acknowledged before the call.
-func (p *Plan) readDeltas(ctx context.Context, last *uint32, visit func(*changelog.Delta)) error {
+// readRange fills p.byKey, and sets p.nextWrites to the end of the range.
+func (p *Plan) readRange(ctx context.Context, from, to uint32) error {
 	log := p.zones.GetLog()
 	if err := log.WaitUntilSealed(ctx, p.served.ID, sealTimeout); err != nil {
 		return err
 	}
-	history, err := log.OpenHistory(ctx, p.served, new(p.newestSerial), last)
+	history, err := log.OpenHistory(ctx, p.served, &from, &to)
 	if err != nil {
 		return err
 	}
+	if err := log.CheckUnique(ctx, p.served, from, history.GetStart()); err != nil {
+		return err
+	}
+	p.nextWrites = history.GetEnd()
 	return history.Visit(ctx, func(delta *changelog.Delta) error {
-		p.newestSerial = delta.Added[0].GetSerial()
-		visit(delta)
+		p.addToRange(delta)
 		return nil
 	})
 }
@@ -198,17 +197,22 @@ func (p *Plan) addToRange(delta *changelog.Delta) {
 	}
 }
 
-func (p *Plan) addLater(delta *changelog.Delta) {
-	for _, record := range slices.Concat(delta.Removed[1:], delta.Added[1:], delta.Canceled) {
+func (p *Plan) addLater(written []zone.Record) error {
+	for _, record := range written {
 		if _, isListed := p.later[getKey(&record)]; isListed && p.isRevertible(&record) {
 			p.later[getKey(&record)] = true
 		}
 	}
+	return nil
 }
 
-// readCurrent sets the field current of rrsets, and the name servers and stripes of their names and ancestors.
+// readCurrent sets the field current of rrsets, and the name servers and stripes of their names and ancestors. It then reads the latest writes.
 func (p *Plan) readCurrent(ctx context.Context, rrsets []*RRset) error {
 	records, routed, err := p.readRecords(ctx, rrsets)
+	if err != nil {
+		return err
+	}
+	journalEnds, err := p.zones.GetLog().VisitLatestWrites(ctx, p.served, &p.nextWrites, p.addLater)
 	if err != nil {
 		return err
 	}
@@ -216,8 +220,8 @@ func (p *Plan) readCurrent(ctx context.Context, rrsets []*RRset) error {
 	for _, rrset := range rrsets {
 		rrset.current = records[rrsetKey{string(rrset.Name), rrset.Type}]
 		for _, name := range append(p.listAncestry(rrset.Name), rrset.Name) {
-			version := update.MakeVersion(state, p.served, routed.Layout, name, routed.GetResult(name).Version)
-			p.stripes[string(name)] = stripeRead{string(routed.Layout.Route(name).Stripe), version}
+			condition := update.MakeUnwrittenCondition(state, p.served, routed, name, journalEnds)
+			p.stripes[string(name)] = stripeRead{string(routed.Layout.Route(name).Stripe), condition}
 			p.nameServers[string(name)] = records[rrsetKey{string(name), dns.TypeNS}]
 		}
 	}
@@ -257,18 +261,22 @@ func (p *Plan) readRecords(ctx context.Context, rrsets []*RRset) (map[rrsetKey][
 	return byKey, routed, nil
 }
 
+func (p *Plan) isWrittenLater(name []byte, recordType uint16) bool {
+	return p.later[rrsetKey{string(name), recordType}] || p.later[rrsetKey{string(name), dns.TypeANY}]
+}
+
 // findConflict returns why rrset must be kept, or "".
 func (p *Plan) findConflict(rrset *RRset) (reason string) {
 	if rrset.Type == dns.TypeSOA {
 		return "the SOA record is never reverted: use `stripedns record set`"
 	}
 	for _, name := range p.listAncestry(rrset.Name) {
-		if p.later[rrsetKey{string(name), dns.TypeNS}] {
-			reason = "a later serial has changed the delegation " + zone.FormatName(name)
+		if p.isWrittenLater(name, dns.TypeNS) {
+			reason = "a later update has written the delegation " + zone.FormatName(name)
 		}
 	}
-	if p.later[rrsetKey{string(rrset.Name), rrset.Type}] {
-		reason = cmp.Or(reason, "a later serial has changed it")
+	if p.isWrittenLater(rrset.Name, rrset.Type) {
+		reason = cmp.Or(reason, "a later update has written it")
 	}
 	return reason
 }

@@ -45,7 +45,7 @@ type zoneModel struct {
 	random  *rand.Rand
 	// records has the data of the only record of each RRset.
 	records map[modelKey]string
-	// isChanged has the RRsets that an update has changed since the map was cleared.
+	// isChanged has the RRsets that an update has written since the map was cleared.
 	isChanged map[modelKey]bool
 }
 
@@ -57,7 +57,7 @@ var (
 // setRecord deletes the RRset if data is empty.
 func (m *zoneModel) setRecord(key modelKey, data string) {
 	commands := []string{"delete " + key.name + " " + key.recordType}
-	m.isChanged[key] = m.isChanged[key] || m.records[key] != data
+	m.isChanged[key] = true
 	if delete(m.records, key); data != "" {
 		m.records[key], commands = data, append(commands, fmt.Sprintf("add %s 60 %s %s", key.name, key.recordType, data))
 	}
@@ -110,7 +110,7 @@ func (m *zoneModel) readRecords() map[modelKey]string {
 	return records
 }
 
-// An RRset gets the data from before the range, unless a later update has changed it or the delegation above it.
+// An RRset gets the data from before the range, unless a later update has written it or the delegation above it.
 func TestUndoMatchesAModelOfUpdatesAndSplits(t *testing.T) {
 	const seedCount = 40
 	var splitCount, keptCount, revertedCount int

@@ -82,3 +82,30 @@ func TestChangesAfterThePlanAreKept(t *testing.T) {
 		require.Contains(t, text.String(), "192.0.2.1", "the unchanged RRset of a changed name")
 	}
 }
+
+func TestRegistrationWithTheSameNameServersGetsNoOldDS(t *testing.T) {
+	for _, isDuringApply := range []bool{false, true} {
+		c := changelogtest.NewCluster(t)
+		commitUpdate := func(commands ...string) (serial uint32) {
+			require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest(commands...)).Err)
+			c.RunRounds(3)
+			serial, _ = c.Transfer()
+			return serial
+		}
+		from := commitUpdate("add shop 60 NS ns.other.", "add shop 60 DS 1 13 2 "+strings.Repeat("ab", 32))
+		to := commitUpdate("delete shop DS")
+		registerAgain := sync.OnceFunc(func() { commitUpdate("delete shop NS", "add shop 60 NS ns.other.") })
+		if !isDuringApply {
+			registerAgain()
+		}
+		plan, err := undo.MakePlan(t.Context(), c.Cluster, c.Zone, from, to)
+		require.NoError(t, err)
+		require.NoError(t, plan.Apply(t.Context(), func(ctx context.Context, request update.Request) update.Result {
+			registerAgain()
+			request.Credential = c.NewRequest().Credential
+			return c.Coordinator.Apply(ctx, request)
+		}))
+		require.Contains(t, plan.RRsets[0].KeptBecause, "the delegation shop.test.")
+		commitUpdate("nxrrset shop DS")
+	}
+}
