@@ -1,18 +1,20 @@
 package deletionlimit
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-// Deletions holds what an update does to each name that it deletes from.
+// Deletions holds what an update does to each name that it deletes from or delegates.
 //
 // An RRset can vanish if the update deletes from it, and adds no record to it that it does not delete again. The deletion of one record of
-// several counts too, because concurrent updates may delete the others.
+// several counts too, because concurrent updates may delete the others. A new delegation deletes the names below it from every answer.
 type Deletions map[string]*nameEdit
 
 type nameEdit struct {
@@ -20,13 +22,16 @@ type nameEdit struct {
 	deletedTypes map[uint16]bool
 	// added holds, by type, the records that no later change deletes.
 	added map[uint16][]zone.Record
+	// RFC 2136 ignores the later addition if a name gets both a CNAME record and another type, even if the earlier is then deleted.
+	addsCNAME, addsOtherType bool
 }
 
-// ListDeletions omits the names whose RRsets are only replaced.
-func ListDeletions(changes []zone.Change) Deletions {
+// ListDeletions omits the names whose RRsets are only replaced, unless they get NS records.
+func ListDeletions(changes []zone.Change, apex []byte) Deletions {
 	deletions := Deletions{}
 	for _, change := range changes {
-		if change.Kind != zone.AddRecord && deletions[string(change.Name)] == nil {
+		mayDelete := change.Kind != zone.AddRecord || change.Type == dns.TypeNS && len(change.Name) > len(apex)
+		if mayDelete && deletions[string(change.Name)] == nil {
 			deletions[string(change.Name)] = &nameEdit{deletedTypes: map[uint16]bool{}, added: map[uint16][]zone.Record{}}
 		}
 	}
@@ -35,8 +40,8 @@ func ListDeletions(changes []zone.Change) Deletions {
 			edit.addChange(&changes[index])
 		}
 	}
-	maps.DeleteFunc(deletions, func(_ string, edit *nameEdit) bool {
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(edit.deletedTypes)), edit.mayRemove)
+	maps.DeleteFunc(deletions, func(name string, edit *nameEdit) bool {
+		return !edit.addsDelegation(name, apex) && !slices.ContainsFunc(slices.Collect(maps.Keys(edit.deletedTypes)), edit.mayRemove)
 	})
 	return deletions
 }
@@ -45,6 +50,7 @@ func (e *nameEdit) addChange(change *zone.Change) {
 	switch change.Kind {
 	case zone.AddRecord:
 		e.added[change.Type] = append(e.added[change.Type], change.Record)
+		e.addsCNAME, e.addsOtherType = e.addsCNAME || change.Type == dns.TypeCNAME, e.addsOtherType || change.Type != dns.TypeCNAME
 	case zone.DeleteRecord:
 		e.deletedTypes[change.Type] = true
 		e.added[change.Type] = slices.DeleteFunc(e.added[change.Type], func(record zone.Record) bool { return zone.CompareRecords(&record, &change.Record) == 0 })
@@ -57,7 +63,31 @@ func (e *nameEdit) addChange(change *zone.Change) {
 }
 
 func (e *nameEdit) mayRemove(recordType uint16) bool {
-	return (e.deletedTypes[recordType] || e.deletedTypes[dns.TypeANY]) && len(e.added[recordType]) == 0
+	return (e.deletedTypes[recordType] || e.deletedTypes[dns.TypeANY]) && (len(e.added[recordType]) == 0 || e.addsCNAME && e.addsOtherType)
+}
+
+func (e *nameEdit) addsDelegation(name string, apex []byte) bool {
+	return len(e.added[dns.TypeNS]) > 0 && len(name) > len(apex)
+}
+
+// IsNewDelegation reports whether the update gives name its first NS records. stored is the stripe of name.
+func (d Deletions) IsNewDelegation(name []byte, stored []zone.Record, apex []byte) bool {
+	return d[string(name)].addsDelegation(string(name), apex) &&
+		!slices.ContainsFunc(stored, func(record zone.Record) bool { return record.Type == dns.TypeNS && bytes.Equal(record.Name, name) })
+}
+
+// isHidden reports whether name lies below a new delegation, and below no stored one, and is not one of its name servers.
+func (d Deletions) isHidden(name, apex []byte, isDelegation map[string]bool) (isHidden bool) {
+	for ancestor := zone.TrimLabel(name); len(ancestor) > len(apex); ancestor = zone.TrimLabel(ancestor) {
+		if isDelegation[string(ancestor)] {
+			return false
+		}
+		if edit := d[string(ancestor)]; edit != nil && edit.addsDelegation(string(ancestor), apex) {
+			isHidden = isHidden || isDelegation[string(name)] ||
+				!slices.ContainsFunc(edit.added[dns.TypeNS], func(record zone.Record) bool { return bytes.Equal(dnswire.AppendLower(nil, record.Data), name) })
+		}
+	}
+	return isHidden
 }
 
 // ListNames returns the names in order.
@@ -68,7 +98,7 @@ func (d Deletions) ListNames() (names [][]byte) {
 	return names
 }
 
-// CountIn returns the number of names at which an RRset of the stored records can vanish. A name below a delegation
+// CountIn returns the number of names at which an RRset of the stored records can vanish or be hidden. A name below a delegation
 // in records counts as the closest such delegation.
 func (d Deletions) CountIn(records []zone.Record, apex []byte) int {
 	isDelegation, isCounted := map[string]bool{}, map[string]bool{}
@@ -78,7 +108,8 @@ func (d Deletions) CountIn(records []zone.Record, apex []byte) int {
 		}
 	}
 	for _, record := range records {
-		if edit := d[string(record.Name)]; edit == nil || !edit.mayRemove(record.Type) {
+		if edit := d[string(record.Name)]; (edit == nil || !edit.mayRemove(record.Type)) &&
+			(len(record.Name) == len(apex) || !d.isHidden(record.Name, apex, isDelegation)) {
 			continue
 		}
 		countedName := record.Name

@@ -12,7 +12,7 @@ import (
 )
 
 // chargeDeletions counts the update's deletions against the limit of its credential, once. It costs a read if the update deletes
-// from an RRset without adding to it, and a write if that RRset exists.
+// from an RRset without adding to it or adds an NS record, and a write if it deletes or hides a record.
 func (e *execution) chargeDeletions(ctx context.Context, routed *plan) error {
 	credential := e.request.Credential
 	limit := routed.state.GetDeletionLimit(credential)
@@ -32,8 +32,10 @@ func (e *execution) chargeDeletions(ctx context.Context, routed *plan) error {
 }
 
 func (e *execution) countDeletions(ctx context.Context, routed *plan) (int, error) {
-	deletions, apex := deletionlimit.ListDeletions(e.request.Update.Changes), routed.layout.Apex
-	stripes, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, deletions.ListNames()...)
+	apex := routed.layout.Apex
+	deletions := deletionlimit.ListDeletions(e.request.Update.Changes, apex)
+	names := deletions.ListNames()
+	stripes, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, names...)
 	if err != nil {
 		return 0, fmt.Errorf("read the records that the update deletes: %w", err)
 	}
@@ -47,6 +49,13 @@ func (e *execution) countDeletions(ctx context.Context, routed *plan) (int, erro
 			records = dnssec.RemoveManaged(records, apex)
 		}
 		stored = append(stored, records...)
+	}
+	for _, name := range names {
+		route := stripes.Layout.Route(name)
+		if route.IsSplitPoint() && zone.HasChildren(stripes.GetResult(name).Value) && deletions.IsNewDelegation(name, stored, apex) {
+			return 0, fmt.Errorf("%w: a delegation of %s would hide too many names to count, so it needs a credential without a limit",
+				deletionlimit.ErrExceeded, zone.FormatName(name))
+		}
 	}
 	return deletions.CountIn(stored, apex), nil
 }

@@ -38,6 +38,8 @@ func TestWhatCountsAsADeletion(t *testing.T) {
 		{1, []string{"delete d NS", "add d 60 A 192.0.2.9"}},
 		{1, []string{"delete d NS", "add d 60 NS x.example.", "delete d NS X.example."}},
 		{1, []string{"add d 60 NS x.example.", "delete d"}},
+		{1, []string{"delete d NS", "add d 60 CNAME x.example.", "add d 60 NS x.example.", "delete d CNAME"}},
+		{1, []string{"delete a TXT", "add a 60 CNAME x.example.", `add a 60 TXT "ignored"`}},
 		{0, []string{"delete d NS", "delete d DS", "add d 60 NS x.example."}},
 		{0, []string{"add d 60 NS x.example.", "delete d NS ns.d.test."}},
 		{0, []string{"delete d", "add d 60 NS x.example."}},
@@ -52,6 +54,28 @@ func TestWhatCountsAsADeletion(t *testing.T) {
 		require.NotEqual(t, dns.RcodeServerFailure, result.RCode)
 		require.Equal(t, test.expected, f.readUsedDeletions(), "%q", test.commands)
 	}
+}
+
+func TestNewDelegationCountsTheNamesThatItHides(t *testing.T) {
+	f := newFixture(t)
+	front := f.startFrontEnd()
+	f.requireRCode(front, dns.RcodeSuccess, "add a.co 60 NS ns.a.co.test.", "add ns.a.co 60 A 192.0.2.1", "add b.co 60 NS ns.example.",
+		"add c.co 60 A 192.0.2.1", "add ns.held 60 A 192.0.2.1")
+	f.setDeletionLimit(2)
+	f.requireRCode(front, dns.RcodeRefused, "nxdomain co", "add co 60 NS b.co.test.")
+	f.requireRCode(front, dns.RcodeSuccess, "add held 60 NS NS.held.test.", "add new.co 60 NS ns.example.", "add a.co 60 NS ns.example.")
+	require.Zero(t, f.readUsedDeletions())
+	f.setDeletionLimit(4)
+	f.requireRCode(front, dns.RcodeSuccess, "add co 60 NS ns.example.")
+	require.Equal(t, 4, f.readUsedDeletions())
+}
+
+func TestLimitedCredentialDelegatesNoSplitPointWithChildren(t *testing.T) {
+	f := newFixture(t)
+	front, _ := f.splitSubtree()
+	f.setDeletionLimit(1000)
+	f.requireRCode(front, dns.RcodeRefused, "add sub 60 NS ns.example.")
+	f.requireRCode(f.startFrontEnd(), dns.RcodeRefused, "add sub 60 NS ns.example.")
 }
 
 // A name with few children is not split, so its stripe holds several registered names (N420).

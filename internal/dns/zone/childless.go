@@ -27,6 +27,12 @@ func Exists(value []byte, isSplitPoint, isSigned bool) bool {
 	return (isSplitPoint || len(view.splitRecord) > 0) && !view.isChildless
 }
 
+// HasChildren takes the value of a split point, which may be empty.
+func HasChildren(value []byte) bool {
+	_, view, isValid := parseHeader(value)
+	return !isValid || !view.isChildless
+}
+
 // CopyWithChildless returns the value of the split point name, which may be empty, with Stripe.IsChildless set to isChildless.
 func CopyWithChildless(value, name, apex []byte, isChildless bool) ([]byte, error) {
 	stripe, err := DecodeStripe(value, name, apex)
