@@ -35,8 +35,12 @@ func (j *importJob) checkKeyContinuity(ctx context.Context, content *zonefile.Zo
 	isKept := func(key []byte) bool {
 		return slices.ContainsFunc(inputKSKs, func(other []byte) bool { return bytes.Equal(key, other) })
 	}
-	// Another signer ends a rollover by dropping one of two KSKs. Of the cluster's own, the parent may refer to each.
 	required := dnssec.ListEntryKeys(served, apex)
+	if len(required) == 0 {
+		// The served zone validates nowhere.
+		return nil
+	}
+	// Another signer ends a rollover by dropping one of two KSKs. Of the cluster's own, the parent may refer to each.
 	if j.replaced.Signing != nil {
 		required = dnssec.ListLastingKSKs(j.replaced.Signing)
 	} else if slices.ContainsFunc(required, isKept) {
