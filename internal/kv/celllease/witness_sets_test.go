@@ -26,7 +26,9 @@ func (f *fleet) editPlan(edit func(*Plan)) {
 func (f *fleet) requireRevocation(site int) {
 	f.t.Helper()
 	f.cutOff[site] = true
-	f.runUntil(10*time.Second, func() bool { return len(f.plan.Failures) > 0 && len(f.plan.Revoked) == 0 })
+	f.runUntil(10*time.Second, func() bool {
+		return len(f.plan.Revoked) == 0 && slices.ContainsFunc(f.plan.Groups, func(group Group) bool { return group.Cell == site && f.plan.IsSuspended(group.Servers) })
+	})
 }
 
 func TestWitnessSetsEndDuringSuccessiveEvacuations(t *testing.T) {
@@ -56,28 +58,29 @@ func TestWitnessSetsEndDuringSuccessiveEvacuations(t *testing.T) {
 	}
 }
 
-// The three witnesses are cut off together, so they may still grant leases, and only the operator can end their sets.
+// The lost witnesses are paused together, so they may still grant leases, and only the operator can end their set.
 func TestFullListOfWitnessSetsEndsAfterTheOperatorsStatement(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, 20, 5, 100*millisecond)
-	lost := []kv.ServerID{3, 4, 5}
-	for _, id := range lost {
-		f.getServer(id).process.Pause()
-	}
-	for id := kv.ServerID(6); id <= 20; id++ {
-		f.editPlan(func(plan *Plan) { plan.Metadata[(id+1)%kv.GroupSize] = id })
-		f.revokerID = id
-		f.runFor(10 * time.Second)
-	}
-	require.Len(t, f.plan.WitnessSets, maxWitnessSets)
-	require.False(t, f.plan.IsWitness(f.revokerID))
-	require.Equal(t, lost, f.plan.ListMissingWitnesses(func(id kv.ServerID) bool { return !slices.Contains(lost, id) }))
+	for cellCount, lost := range map[int][]kv.ServerID{1: {3, 4, 5}, 3: {26, 27, 28, 29, 30, 31, 32, 33, 34, 35}} {
+		f := newFleet(t, 20, 5, slices.Repeat([]time.Duration{100 * millisecond}, cellCount)...)
+		for _, id := range lost {
+			f.getServer(id).process.Pause()
+		}
+		for id := kv.ServerID(6); id <= 20; id++ {
+			f.editPlan(func(plan *Plan) { plan.Metadata[(id+1)%kv.GroupSize] = id })
+			f.revokerID = id
+			f.runFor(10 * time.Second)
+		}
+		require.Len(t, f.plan.WitnessSets, maxWitnessSets)
+		require.False(t, f.plan.IsWitness(f.revokerID))
+		require.Equal(t, lost, f.plan.ListMissingWitnesses(func(id kv.ServerID) bool { return !slices.Contains(lost, id) }))
 
-	f.editPlan(func(plan *Plan) { plan.State = plan.AddStopped(lost) })
-	f.runUntil(30*time.Second, func() bool { return len(f.plan.WitnessSets) == 1 && f.plan.WitnessSets[0].Groups[0] == f.plan.Metadata })
-	f.runFor(f.tuning.SettleTime)
-	require.True(t, f.isServing(1))
-	f.requireRevocation(1)
+		f.editPlan(func(plan *Plan) { plan.State = plan.AddStopped(lost) })
+		f.runUntil(30*time.Second, func() bool { return len(f.plan.WitnessSets) == 1 && f.plan.WitnessSets[0].Groups[0] == f.plan.Metadata })
+		f.runFor(f.tuning.SettleTime)
+		require.True(t, f.isServing(1))
+		f.requireRevocation(1)
+	}
 }
 
 func TestMissingWitnessesCoverEverySetThatIsNotRefused(t *testing.T) {
