@@ -18,7 +18,8 @@
 - A set that would not survive one more failure is retired as soon as a majority of its successor knows the change. It needs only its own majority, and
   `State.RefusedSet` (format 5) records that in the catalog. A full list is retired even by a revoker outside it.
 - `node remove --stopped` records the statement (format 5), also for servers that were removed earlier. `shard recover --gone` records it too.
-- `status --wait` fails while a set lacks its majority, or while an old set has a failed member that no group shows any more.
+- `status --wait` fails while a set lacks its majority, or has a failed member that no group shows any more. A first version checked only the older sets, and succeeded
+  between an evacuation and the addition of the next set.
 
 **Rejected.** Retiring each set 3 s after its own successor is too late: the third server dies 2.6 s after that successor. Delaying evacuations would risk the metadata group's quorum.
 Retiring every set at once would interrupt leases when the core reconnects after a long partition.
@@ -27,5 +28,5 @@ Retiring every set at once would interrupt leases when the core reconnects after
 
 **Limit.** Three witnesses that fail together, such as two whole cells of three, still need the operator. So do three failures within about a second of an evacuation.
 
-**Tests.** `TestWitnessSetsEndDuringSuccessiveEvacuations` and `TestFullListOfWitnessSetsEndsAfterTheOperatorsStatement` in `kv/celllease`,
+**Tests.** `TestEvacuatedWitnessesAreLostUntilTheirSetIsRefused` in `ops/clusterstatus`, `TestWitnessSetsEndDuringSuccessiveEvacuations` and `TestFullListOfWitnessSetsEndsAfterTheOperatorsStatement` in `kv/celllease`,
 `TestRemovedMembersOfTheMetadataGroupAreNoWitnesses` in `test/cells`, and `TestWitnessesThatFormat4HasLostAreDeclaredStopped` in `test/upgrade`.

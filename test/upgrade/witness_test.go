@@ -40,8 +40,11 @@ func TestWitnessesThatFormat4HasLostAreDeclaredStopped(t *testing.T) {
 	})
 	cluster.ImportZone(harness.ExampleZone, "--replace")
 
+	result := cluster.Execute(append([]string{"node", "remove"}, ids...)...)
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "drained, but still needed as witnesses")
 	command := append([]string{"node", "remove", "--stopped"}, ids...)
-	result := cluster.Execute(command...)
+	result = cluster.Execute(command...)
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "repeat the command after the upgrade")
 	upgradeCluster(t, cluster)

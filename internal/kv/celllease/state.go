@@ -126,9 +126,14 @@ func (s *State) listWitnesses(after uint64) (servers []kv.ServerID) {
 	return slices.Compact(servers)
 }
 
+// ListNeededWitnesses returns the servers that a revocation may need, sorted.
+func (s *State) ListNeededWitnesses() []kv.ServerID {
+	return slices.DeleteFunc(s.listWitnesses(s.RefusedSet), func(server kv.ServerID) bool { return slices.Contains(s.Stopped, server) })
+}
+
 // IsWitness reports whether a revocation may need server.
 func (s *State) IsWitness(server kv.ServerID) bool {
-	return slices.Contains(s.listWitnesses(s.RefusedSet), server) && !slices.Contains(s.Stopped, server)
+	return slices.Contains(s.ListNeededWitnesses(), server)
 }
 
 // ListMissingWitnesses returns nil if a majority of each set has replied or is stopped, and else the other servers of the sets without one, sorted.
@@ -145,14 +150,6 @@ func (s *State) ListMissingWitnesses(hasReplied func(kv.ServerID) bool) (allMiss
 	}
 	slices.Sort(allMissing)
 	return slices.Compact(allMissing)
-}
-
-// ListFormerWitnesses returns the servers that a revocation may need only because a set before the newest has them.
-func (s *State) ListFormerWitnesses() []kv.ServerID {
-	newest := s.GetNewestSet()
-	return slices.DeleteFunc(s.listWitnesses(s.RefusedSet), func(server kv.ServerID) bool {
-		return slices.Contains(newest.ListServers(), server) || slices.Contains(s.Stopped, server)
-	})
 }
 
 // IsSuspended reports whether a generation of servers was revoked, and they have not returned yet.

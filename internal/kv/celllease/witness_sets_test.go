@@ -89,5 +89,5 @@ func TestMissingWitnessesCoverEverySetThatIsNotRefused(t *testing.T) {
 	require.Equal(t, []kv.ServerID{1, 2, 3, 6, 7}, state.ListMissingWitnesses(hasReplied))
 	state.changeSets(&Change{RetireSet: 1, RefuseSet: 2})
 	require.Equal(t, []kv.ServerID{3, 6, 7}, state.ListMissingWitnesses(hasReplied), "only a retired set can be refused")
-	require.Equal(t, []kv.ServerID{3, 6, 7}, state.ListFormerWitnesses())
+	require.Equal(t, []kv.ServerID{3, 4, 5, 6, 7, 8, 9, 10}, state.ListNeededWitnesses())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -240,6 +241,14 @@ func (s *Status) VisitCellServers(yield func(*CellStatus, *CellServerStatus) boo
 
 func (s *Status) areCellsHealthy() bool {
 	return !slices.ContainsFunc(s.Cells, func(cell CellStatus) bool { return !cell.Healthy })
+}
+
+// listLostFormerWitnesses covers the newest set too, because the revoker replaces it only after the group has changed.
+func (s *Status) listLostFormerWitnesses(leases *celllease.State) []kv.ServerID {
+	return slices.DeleteFunc(leases.ListNeededWitnesses(), func(id kv.ServerID) bool {
+		isMember := func(group CellGroupStatus) bool { return slices.Contains(group.Servers[:], id) }
+		return s.IsReachable(id) || slices.Contains(s.MetadataGroup[:], id) || len(s.listCells(isMember)) > 0
+	})
 }
 
 func (s *Status) areWitnessesHealthy() bool {

@@ -93,7 +93,7 @@ type Status struct {
 	// UnhealthyShards is sorted by the number of serving members, fewest first.
 	UnhealthyShards []ShardStatus `json:"unhealthy_shards"`
 
-	// lostFormerWitnesses lists the unreachable servers that only a set before the newest has. No group shows their failure.
+	// lostFormerWitnesses lists the unreachable witnesses that have left their groups, which therefore do not show the failure.
 	lostFormerWitnesses []kv.ServerID
 }
 
@@ -263,10 +263,10 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 		}
 	})
 	status.MissingWitnesses = state.CellLeases.ListMissingWitnesses(status.IsReachable)
-	status.lostFormerWitnesses = slices.DeleteFunc(state.CellLeases.ListFormerWitnesses(), status.IsReachable)
 	status.Audit = s.getAuditReport(ctx, fleet, status.Services)
 	status.Transfers = s.getZoneReport(ctx, fleet, status.Services)
 	status.MetadataGroup, status.Signers = s.Shards[kv.CatalogShard].Group.Servers, state.ListSigners()
+	status.lostFormerWitnesses = status.listLostFormerWitnesses(&state.CellLeases)
 	status.DamagedZones = s.listDamagedZones()
 	for served := range state.VisitZones {
 		if served.IsExpired {
