@@ -112,7 +112,7 @@ func (f *Feed) HandleHeld(now time.Duration, server kv.ServerID, report *cellwir
 		return
 	}
 	if report.Log != f.log {
-		if report.Log.DamagedAt < f.log.DamagedAt {
+		if report.DamagedAt < f.log.DamagedAt {
 			// A member that starts learns of a recovery only from a leader, which repeats its first message until the next report.
 			m.nonce, f.dueAt = 0, 0
 		}
