@@ -139,6 +139,23 @@ func (o *zoneOperations) DeleteZone(ctx context.Context, name Name) error {
 	return o.changeZone(ctx, &proposeChange{Name: name})
 }
 
+// DeleteZoneIfID is DeleteZone that returns ErrAborted if the zone of that name has another ID. Before kv.Format5 it cannot tell.
+func (o *zoneOperations) DeleteZoneIfID(ctx context.Context, name Name, id kv.ZoneID) error {
+	proposal := &proposeChange{Name: name}
+	if o.GetState().GetFormat() >= kv.Format5 {
+		proposal.ReplacedID = &id
+	}
+	return o.changeZone(ctx, proposal)
+}
+
+// CheckZoneID returns ErrAborted if the zone name is served with another ID than id.
+func (s *State) CheckZoneID(name Name, id kv.ZoneID) error {
+	if served := s.FindZone(name); served != nil && served.ID != id {
+		return fmt.Errorf("another command has replaced zone %s during this one: %w", name, ErrAborted)
+	}
+	return nil
+}
+
 // changeZone proposes, publishes and commits a change. It first waits for the outcome of any
 // change that is pending on the same name.
 func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange) error {

@@ -89,6 +89,7 @@ type proposeChange struct {
 	// OriginalID, unless 0, is the zone of which Zone is a rebuilt copy.
 	OriginalID kv.ZoneID `cbor:",omitempty"`
 	// ReplacedID, unless nil, is the zone whose serial that of Zone exceeds, or 0 if none was served.
+	// From kv.Format5 on, a deletion may name its zone in it.
 	ReplacedID *kv.ZoneID `cbor:",omitzero"`
 	// IgnoresProtection allows the deletion of a protected zone.
 	IgnoresProtection bool `cbor:",omitempty"`
@@ -145,6 +146,8 @@ func (c *proposeChange) validateZone(state *State) error {
 func (c *proposeChange) checkAssumptions(state *State) error {
 	served := state.FindZone(c.Name)
 	switch {
+	case c.Zone == nil && c.ReplacedID != nil && served != nil && served.ID != *c.ReplacedID:
+		return state.CheckZoneID(c.Name, *c.ReplacedID)
 	case c.Zone == nil && !c.IgnoresProtection:
 		return state.CheckDeletable(c.Name)
 	case c.Zone == nil:

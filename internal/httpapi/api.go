@@ -204,13 +204,20 @@ func (h *Handler) register(route route) {
 	})
 }
 
-// runChange refuses a change that has waited for clusterTimeout, because its client may have sent a later one to another server.
-func runChange(e *exchange, handle func(*exchange) error) error {
-	arrival := httpserver.GetArrival(e.request)
-	if wait := time.Since(arrival); wait >= clusterTimeout {
+// checkArrival refuses a change that has waited for clusterTimeout, because its client may have sent a later one to another server.
+func (e *exchange) checkArrival() error {
+	if wait := time.Since(httpserver.GetArrival(e.request)); wait >= clusterTimeout {
 		return newError(http.StatusServiceUnavailable, "nothing has changed: the request has waited for %.1f s, and must start within %v", wait.Seconds(), clusterTimeout)
 	}
-	ctx, cancel := context.WithDeadline(e.request.Context(), arrival.Add(changeTimeout))
+	return nil
+}
+
+// runChange gives handle the deadlines of a change.
+func runChange(e *exchange, handle func(*exchange) error) error {
+	if err := e.checkArrival(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(e.request.Context(), httpserver.GetArrival(e.request).Add(changeTimeout))
 	defer cancel()
 	e.request = e.request.WithContext(ctx)
 	return handle(e)

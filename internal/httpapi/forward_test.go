@@ -143,6 +143,7 @@ func listRouteCalls() []routeCall {
 		{admin, http.MethodPost, examplePath + "/diff?dry_run=true", exampleZone, 200},
 		{admin, http.MethodPost, examplePath + "/diff?force=true", exampleZone + "added A 192.0.2.7\n", 200},
 		{admin, http.MethodGet, examplePath, "", 200},
+		{admin, http.MethodGet, examplePath + "?rrsets=x", "", 422},
 		{admin, http.MethodHead, examplePath, "", 200},
 		{admin, http.MethodGet, examplePath + "/changes?limit=0", "", 422},
 		{admin, http.MethodGet, examplePath + "/cryptokeys", "", 200},
@@ -268,12 +269,16 @@ func TestTheStatusOfALostResponseSaysWhatMayHaveChanged(t *testing.T) {
 	f.expectStatus(http.StatusServiceUnavailable, http.MethodPost, examplePath+"/diff?dry_run=true", exampleZone)
 	require.NotContains(t, f.expectPatch(http.StatusServiceUnavailable), "nothing has changed")
 
+	// Terraform's provider ignores the status, and must not see a zone without records.
+	require.NotEmpty(t, decodeJSON[errorResponse](t, f.expectStatus(http.StatusServiceUnavailable, http.MethodGet, examplePath, "")).RRsets)
+
 	respond(forwardedResponse{}, kv.ErrOverloaded)
 	require.Contains(t, f.expectStatus(http.StatusServiceUnavailable, http.MethodPost, examplePath+"/diff", exampleZone), "nothing has changed")
 
 	// The previous release answers in this way after it has created a large zone.
 	respond(forwardedResponse{StatusCode: http.StatusBadGateway}, nil)
 	require.NotContains(t, f.expectStatus(http.StatusServiceUnavailable, http.MethodPost, zonesPath, "{}"), "nothing has changed")
+	require.NotEmpty(t, decodeJSON[errorResponse](t, f.expectStatus(http.StatusServiceUnavailable, http.MethodGet, examplePath, "")).RRsets)
 }
 
 func getOverHTTP10(f *fixture, path string) (statusCode int, contentLength int64, body []byte) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -184,9 +185,17 @@ func (h *Handler) deleteZone(e *exchange) error {
 	if h.catalog.GetState().GetDeletionLimit(e.credential).IsSet() {
 		return e.forbid("delete a zone, because it has a limit on deletions")
 	}
+	// Only a zone that was served within clusterTimeout of the arrival is deleted, however long this process stalls later.
+	served := h.catalog.GetState().FindZone(apex)
+	if served == nil {
+		return fmt.Errorf("zone %s %w", apex, catalog.ErrNotFound)
+	}
+	if err := e.checkArrival(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
-	if err := h.backend.Zones.DeleteZone(ctx, apex); err != nil {
+	if err := h.backend.Zones.DeleteZoneIfID(ctx, apex, served.ID); err != nil {
 		return err
 	}
 	e.WriteHeader(http.StatusNoContent)

@@ -16,11 +16,34 @@ import (
 
 // DeleteZone is catalog.Catalog.DeleteZone, and keeps the zone's last state so that a restore continues from it.
 func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
-	// The record of a deletion that is refused would count in later restores.
 	state, err := c.Catalog.Refresh(ctx)
 	if err == nil {
-		err = state.CheckDeletable(name)
+		err = c.prepareDeletion(ctx, state, name)
 	}
+	if err != nil {
+		return err
+	}
+	return c.Catalog.DeleteZone(ctx, name)
+}
+
+// DeleteZoneIfID is DeleteZone that returns catalog.ErrAborted if the zone of that name has another ID.
+func (c *Cluster) DeleteZoneIfID(ctx context.Context, name catalog.Name, id kv.ZoneID) error {
+	state, err := c.Catalog.Refresh(ctx)
+	if err == nil {
+		err = state.CheckZoneID(name, id)
+	}
+	if err == nil {
+		err = c.prepareDeletion(ctx, state, name)
+	}
+	if err != nil {
+		return err
+	}
+	return c.Catalog.DeleteZoneIfID(ctx, name, id)
+}
+
+func (c *Cluster) prepareDeletion(ctx context.Context, state *catalog.State, name catalog.Name) error {
+	// The record of a deletion that is refused would count in later restores.
+	err := state.CheckDeletable(name)
 	if err == nil {
 		err = c.refuseUpdatesIfDamaged(ctx, state.FindZone(name))
 	}
@@ -28,7 +51,7 @@ func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
 		return err
 	}
 	c.recordDeletion(ctx, name)
-	return c.Catalog.DeleteZone(ctx, name)
+	return nil
 }
 
 // ForceDeleteZone is DeleteZone for a zone that may be protected.
