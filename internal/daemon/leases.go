@@ -10,6 +10,7 @@ import (
 func (p *process) newLeaseRunner(options leaseloop.Options) *leaseloop.Runner {
 	session := p.session
 	options.Server, options.Catalog, options.Logger = p.getServerID(), session.Catalog, p.logger
+	options.GetFormat = func() kv.Format { return session.Catalog.GetState().GetFormat() }
 	options.Send = func(to kv.ServerID, payload []byte) {
 		if target, found := session.Routes.GetTarget(to); found {
 			session.Peer.SendLeaseMessage(target, payload)

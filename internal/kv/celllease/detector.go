@@ -11,17 +11,6 @@ import (
 // recoveryRatio is the time without complaints that offsets a unit of time with complaints.
 const recoveryRatio = 4
 
-// The growing delay of a return keeps at most one in maxSuspendedDivisor of the groups suspended, or those of one cell.
-const maxSuspendedDivisor = 3
-
-// recovery describes the group of a Failure.
-type recovery struct {
-	// heardSince is the time since which a quorum has been heard.
-	heardSince time.Duration
-	// wasSilent says that no quorum was heard at some time. A slow group is heard all the time, which therefore shows no recovery.
-	wasSilent bool
-}
-
 // suspect is a generation for which log entries have waited.
 type suspect struct {
 	complainedAt time.Duration
@@ -29,14 +18,16 @@ type suspect struct {
 	delay time.Duration
 }
 
-// detector decides which groups are revoked, and when they return. All its times are uptimes of the revoker. A wrong decision costs only
+// detector decides which groups are revoked, and when they return (returns.go). All its times are uptimes of the revoker. A wrong decision costs only
 // availability: a pause of the updates, and the group's lookups, which then read the core.
 type detector struct {
 	*revoker
 	suspects map[kv.Generation]*suspect
 	// isolatedAt is the last time at which the revoker seemed to be cut off itself.
 	isolatedAt time.Duration
+	// recoveries was last sent to the metadata group at sharedAt.
 	recoveries map[Failure]recovery
+	sharedAt   time.Duration
 }
 
 // isQuorumHeard tolerates the loss of two requests of each member.
@@ -118,52 +109,4 @@ func (d *detector) addRevocations(change *Change, elapsed time.Duration) {
 			change.Revoke = append(change.Revoke, group.Group)
 		}
 	}
-}
-
-// addReturns shortens the delay of groups that were cut off while too many are suspended. An attack on one cell after the other would
-// otherwise suspend all of them for minutes, and the core cannot answer their lookups.
-func (d *detector) addReturns(change *Change) {
-	maps.DeleteFunc(d.recoveries, func(failure Failure, _ recovery) bool { return !slices.Contains(d.plan.Failures, failure) })
-	excessCount := d.countExcessSuspensions()
-	for _, failure := range d.plan.Failures {
-		state, isKnown := d.recoveries[failure]
-		isRevoked := slices.ContainsFunc(d.plan.Revoked, func(group kv.Group) bool { return group.Servers == failure.Servers })
-		isHeard, heardTime := d.isQuorumHeard(failure.Servers), d.uptime-state.heardSince
-		switch {
-		case !isKnown || isRevoked:
-			state.heardSince = d.uptime
-		case !slices.ContainsFunc(d.plan.Groups, func(group Group) bool { return group.Servers == failure.Servers }):
-			change.Forget = append(change.Forget, failure.Servers)
-		case !isHeard:
-			state.heardSince = d.uptime
-		case !failure.IsSuspended:
-			if heardTime >= 2*d.tuning.MaxReturnDelay {
-				change.Forget = append(change.Forget, failure.Servers)
-			}
-		case heardTime >= d.tuning.getReturnDelay(failure.Count) || excessCount > 0 && state.wasSilent && heardTime >= d.tuning.ReturnDelay:
-			change.Return, excessCount = append(change.Return, failure.Servers), excessCount-1
-		}
-		state.wasSilent = state.wasSilent || d.getSilence(failure.Servers[:], kv.Quorum) >= d.tuning.SilenceTimeout
-		d.recoveries[failure] = state
-	}
-}
-
-// countExcessSuspensions returns the number of suspended groups beyond the bound of maxSuspendedDivisor, which may be negative.
-func (d *detector) countExcessSuspensions() int {
-	countsByCell, totalCount, allowedCount := map[int]int{}, 0, len(d.plan.Groups)/maxSuspendedDivisor
-	for _, group := range d.plan.Groups {
-		if d.plan.IsSuspended(group.Servers) {
-			countsByCell[group.Cell]++
-			totalCount, allowedCount = totalCount+1, max(allowedCount, countsByCell[group.Cell])
-		}
-	}
-	return totalCount - allowedCount
-}
-
-func (t *Tuning) getReturnDelay(failureCount int) time.Duration {
-	delay := t.ReturnDelay
-	for range failureCount - 1 {
-		delay = min(4*delay, t.MaxReturnDelay)
-	}
-	return delay
 }

@@ -27,11 +27,13 @@
 // The revoker is the leader of the metadata group. The other members observe too, so that a successor revokes without delay. It revokes a
 // group that is silent, or that keeps reporting later than Tuning.GateTimeout, or up to twice that at a distance (detector.go). It revokes
 // nothing while it cannot reach a majority of the witnesses, because the core may then be the one that is cut off. If entries wait for
-// running groups in most cells, it takes the shard's leader to be at fault.
+// running groups in most cells, it takes the shard's leader to be at fault. Package leadership moves a role away from a server with
+// bad paths to the cells. Another member records a revocation only after twice Tuning.SlowTimeout of complaints, which the revoker may not get.
 //
 // A revoked group returns under a new generation once it has been heard for Tuning.ReturnDelay. Each further revocation quadruples that
-// delay, up to Tuning.MaxReturnDelay. While over a third of the groups are suspended, in several cells, one that was cut off gets only
-// the first delay. The revoker replaces a group of witnesses that has been silent for Tuning.WitnessTimeout, or for
+// delay, up to Tuning.MaxReturnDelay. While over a third of the groups are suspended, in several cells, or no cell serves with all its
+// groups, one that was cut off gets only the first delay. All members of the metadata group measure the delays and share their times,
+// so a change of the revoker restarts none (returns.go). The revoker replaces a group of witnesses that has been silent for Tuning.WitnessTimeout, or for
 // Tuning.SilenceTimeout if the set lacks a majority.
 //
 // A cell's server asks each witness for the leases of all its shards in one message, on a connection that carries nothing else.

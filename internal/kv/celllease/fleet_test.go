@@ -36,8 +36,10 @@ type fleet struct {
 	blockedSince map[kv.Generation]time.Duration
 	// longestBlock is the longest such wait so far.
 	longestBlock time.Duration
-	// revokerID leads the catalog.
-	revokerID kv.ServerID
+	// revokerID leads the catalog, and leaderID the other shards. isLeaderCutOff drops the messages between the two.
+	revokerID, leaderID kv.ServerID
+	isLeaderCutOff      bool
+	format              kv.Format
 }
 
 type testServer struct {
@@ -56,7 +58,7 @@ func newFleet(t *testing.T, coreSize, cellSize int, roundTrips ...time.Duration)
 	f := &fleet{
 		Scheduler: event.NewScheduler(1), t: t, tuning: GetDefaultTuning(), roundTrips: append([]time.Duration{0}, roundTrips...),
 		plan: Plan{CatalogVersion: 1, Metadata: Members{1, 2, 3, 4, 5}}, cutOff: map[int]bool{}, slow: map[Members]bool{},
-		blockedSince: map[kv.Generation]time.Duration{}, revokerID: 1,
+		blockedSince: map[kv.Generation]time.Duration{}, revokerID: 1, leaderID: 2, format: kv.LatestFormat,
 	}
 	addServer := func(site int) kv.ServerID {
 		f.servers = append(f.servers, &testServer{fleet: f, id: kv.ServerID(len(f.servers) + 1), site: site})
@@ -122,7 +124,7 @@ func (f *fleet) watchGates() {
 		}
 	}
 	f.blockedSince = blockedSince
-	leader := f.getServer(2)
+	leader := f.getServer(f.leaderID)
 	leader.process.Run(func() { leader.node.ReportGates(overdue) })
 	f.After(f.tuning.GetTickInterval(), f.watchGates)
 }
@@ -176,6 +178,7 @@ func (s *testServer) start() {
 	options := Options{
 		Server: s.id, Send: s.send, Now: s.Now, Random: rand.New(rand.NewPCG(s.Random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), Tuning: s.tuning,
 		OnCatalogVersion: func(kv.CatalogVersion) { s.readCatalog(s.node.SetPlan) },
+		GetFormat:        func() kv.Format { return s.format },
 		Submit: func(change *Change) {
 			s.After(catalogDelay, func() { s.applyChange(change) })
 			s.process.After(catalogDelay, func() { s.readCatalog(s.node.SetPlan) })
@@ -211,6 +214,9 @@ func (s *testServer) flush() {
 }
 
 func (s *testServer) send(to kv.ServerID, payload []byte) {
+	if s.isLeaderCutOff && (s.id == s.leaderID && to == s.revokerID || s.id == s.revokerID && to == s.leaderID) {
+		return
+	}
 	receiver, delay := s.getServer(to), time.Millisecond
 	if receiver.site != s.site {
 		delay += min(s.roundTrips[s.site]+s.roundTrips[receiver.site], slices.Max(s.roundTrips)) / 2

@@ -19,6 +19,8 @@ const (
 	kindProbe
 	kindProbeReply
 	kindComplaint
+	// kindRecoveryReport needs kv.Format5.
+	kindRecoveryReport
 )
 
 var errMalformed = errors.New("malformed lease message")
@@ -62,6 +64,18 @@ type probeReply struct {
 // complaint lists the generations for which the sender's log entries wait.
 type complaint struct{ Generations []kv.Generation }
 
+// recoveryReport tells the metadata group for how long the sender has heard the group of each Failure.
+type recoveryReport struct{ Groups []reportedRecovery }
+
+type reportedRecovery struct {
+	Failure
+	HeardTime time.Duration
+	WasSilent bool
+}
+
+// minRecoverySize is the shortest encoding of a reportedRecovery.
+const minRecoverySize = kv.GroupSize + 3
+
 func encodeMessage(version kv.CatalogVersion, m message) []byte {
 	var kind uint64
 	switch m.(type) {
@@ -75,6 +89,8 @@ func encodeMessage(version kv.CatalogVersion, m message) []byte {
 		kind = kindProbeReply
 	case *complaint:
 		kind = kindComplaint
+	case *recoveryReport:
+		kind = kindRecoveryReport
 	}
 	var w wire.Writer
 	w.PutNumbers(formatVersion, kind, uint64(version))
@@ -98,6 +114,8 @@ func decodeMessage(payload []byte) (version kv.CatalogVersion, m message, err er
 		m = &probeReply{}
 	case kindComplaint:
 		m = &complaint{}
+	case kindRecoveryReport:
+		m = &recoveryReport{}
 	default:
 		return 0, nil, fmt.Errorf("%w: unknown kind %d", errMalformed, kind)
 	}
@@ -156,3 +174,24 @@ func (m *probeReply) decode(r *wire.Reader) {
 func (m *complaint) encode(w *wire.Writer) { wire.PutNumberList(w, m.Generations) }
 
 func (m *complaint) decode(r *wire.Reader) { m.Generations = wire.ReadNumberList[kv.Generation](r) }
+
+func (m *recoveryReport) encode(w *wire.Writer) {
+	w.PutNumbers(uint64(len(m.Groups)))
+	for _, group := range m.Groups {
+		for _, server := range group.Servers {
+			w.PutNumbers(uint64(server))
+		}
+		w.PutNumbers(uint64(group.Count), uint64(group.HeardTime))
+		w.PutFlags(group.IsSuspended, group.WasSilent)
+	}
+}
+
+func (m *recoveryReport) decode(r *wire.Reader) {
+	m.Groups = wire.ReadList(r, minRecoverySize, func(group *reportedRecovery) {
+		for slot := range group.Servers {
+			group.Servers[slot] = kv.ServerID(r.ReadNumber())
+		}
+		group.Count, group.HeardTime = int(r.ReadNumber()), time.Duration(r.ReadNumber())
+		r.ReadFlags(&group.IsSuspended, &group.WasSilent)
+	})
+}

@@ -28,6 +28,8 @@ type Options struct {
 	OnCatalogVersion func(kv.CatalogVersion)
 	// IsRevoker is nil in a cell. It should be true on one server at a time, but several revokers are safe.
 	IsRevoker func() bool
+	// GetFormat returns the cluster's format as this server knows it.
+	GetFormat func() kv.Format
 	// Submit tries to apply change to the catalog. It is repeated until the plan shows the result.
 	Submit func(change *Change)
 

@@ -185,7 +185,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	renewal := request{Nonce: 1 << 63, SentAt: time.Hour, Generations: []kv.Generation{3, 300}}
 	for _, m := range []message{
 		&renewal, &grant{renewal, 1, 2}, &probe{probeID{4, 5}, []kv.Generation{6}, 7}, &probeReply{probeID{4, 5}, 8, time.Second},
-		&complaint{[]kv.Generation{9}},
+		&complaint{[]kv.Generation{9}}, &recoveryReport{[]reportedRecovery{{Failure{Members{6, 7, 8, 9, 300}, 3, true}, time.Minute, true}}},
 	} {
 		version, decoded, err := decodeMessage(encodeMessage(11, m))
 		require.NoError(f, err)
@@ -199,4 +199,14 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.Equal(t, decoded, again)
 		}
 	})
+}
+
+func TestLeaderWithoutAPathToTheRevokerOutlastsACell(t *testing.T) {
+	t.Parallel()
+	for _, leaderID := range []kv.ServerID{2, 7} {
+		f := newFleet(t, 10, 5, 20*millisecond, 20*millisecond)
+		generation := f.plan.Groups[0].Epoch
+		f.leaderID, f.isLeaderCutOff, f.cutOff[1] = leaderID, true, true
+		f.runUntil(10*time.Second, func() bool { return f.getServer(leaderID).node.plan.findGroup(generation) == nil })
+	}
 }

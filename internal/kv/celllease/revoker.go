@@ -8,6 +8,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+// standbyTimeoutFactor is the multiple of Tuning.SlowTimeout for which a standby leaves a revocation to the revoker.
+const standbyTimeoutFactor = 2
+
 // peer is what the revoker knows of another server.
 type peer struct {
 	// heardAt is the uptime at its last message, and version the State.Version in it.
@@ -68,6 +71,10 @@ func (r *revoker) handleMessage(from kv.ServerID, version kv.CatalogVersion, rec
 		if slices.Contains(r.plan.Core, from) {
 			r.detector.handleComplaint(received)
 		}
+	case *recoveryReport:
+		if slices.Contains(r.plan.Metadata[:], from) {
+			r.detector.handleRecoveryReport(received)
+		}
 	case *probeReply:
 		if received.Nonce == r.lastProbe.Nonce {
 			sender.confirmed = max(sender.confirmed, received.Sequence)
@@ -92,26 +99,47 @@ func (r *revoker) tick(isActive bool) (next time.Duration) {
 	r.advanceRevocations(&change)
 	r.detector.addRevocations(&change, elapsed)
 	r.detector.addReturns(&change)
+	r.detector.shareRecoveries()
 	r.changeWitnesses(&change)
 	r.sendProbes()
+	r.submitChange(change)
+	return r.now + interval
+}
+
+// submitChange repeats an unchanged one after Tuning.ProbeInterval.
+func (r *revoker) submitChange(change Change) {
 	isRepeated := reflect.DeepEqual(change, r.submitted)
 	if !reflect.ValueOf(change).IsZero() && (!isRepeated || r.uptime-r.submittedAt >= r.tuning.ProbeInterval) {
 		r.submitted, r.submittedAt = change, r.uptime
 		r.options.Submit(&change)
 	}
-	return r.now + interval
 }
 
-// observeAsStandby keeps the detector current and decides nothing. A successor would otherwise have to wait for Tuning.SettleTime.
-// The witnesses in cells send their requests anyway, so it probes only the metadata group.
+// observeAsStandby keeps the detector current. A successor would otherwise have to wait for Tuning.SettleTime.
+// The witnesses in cells send their requests anyway, so it probes only the core.
+//
+// A shard's leader may have no path to the revoker. A standby therefore records a revocation that is long overdue, and spreads the catalog version.
 func (r *revoker) observeAsStandby(elapsed time.Duration) {
-	r.revocations, r.submitted, r.probedVersion = nil, Change{}, 0
-	clear(r.detector.recoveries)
-	r.detector.addRevocations(&Change{}, elapsed)
+	r.revocations, r.probedVersion = nil, 0
+	var observed, overdue Change
+	r.detector.addRevocations(&observed, elapsed)
+	for _, group := range observed.Revoke {
+		if s := r.detector.suspects[group.Epoch]; s != nil && s.delay >= standbyTimeoutFactor*r.tuning.SlowTimeout {
+			overdue.Revoke = append(overdue.Revoke, group)
+		}
+	}
+	r.submitChange(overdue)
+	r.detector.addReturns(&Change{})
+	r.detector.shareRecoveries()
 	if r.uptime-r.probedAt >= r.tuning.RenewalInterval {
 		r.probedAt = r.uptime
-		r.sendProbe(r.plan.Metadata[:])
+		r.sendProbe(append(r.listOutdatedServers(), r.plan.Metadata[:]...))
 	}
+}
+
+// listOutdatedServers returns the servers of the core that have not shown the plan's State.Version.
+func (r *revoker) listOutdatedServers() []kv.ServerID {
+	return slices.DeleteFunc(slices.Clone(r.plan.Core), func(server kv.ServerID) bool { return r.getPeer(server).version >= r.plan.Version })
 }
 
 // sendProbes also tells the leaders of the shards that the catalog has changed. No publication could, because it would wait for the cells.
@@ -119,14 +147,12 @@ func (r *revoker) sendProbes() {
 	var targets []kv.ServerID
 	if r.plan.Version != r.probedVersion || r.uptime-r.probedAt >= r.tuning.ProbeInterval {
 		r.probedAt, r.probedVersion = r.uptime, r.plan.Version
-		targets = slices.DeleteFunc(slices.Clone(r.plan.Core), func(server kv.ServerID) bool { return r.getPeer(server).version >= r.plan.Version })
-		targets = append(targets, r.plan.listWitnesses(0)...)
+		targets = append(r.listOutdatedServers(), r.plan.listWitnesses(0)...)
 	}
 	if len(r.revocations) > 0 {
 		targets = append(targets, r.plan.Metadata[:]...)
 	}
-	slices.Sort(targets)
-	r.sendProbe(slices.Compact(targets))
+	r.sendProbe(targets)
 }
 
 func (r *revoker) sendProbe(targets []kv.ServerID) {
@@ -135,5 +161,6 @@ func (r *revoker) sendProbe(targets []kv.ServerID) {
 	for _, group := range r.plan.Revoked {
 		sent.Revoked = append(sent.Revoked, group.Epoch)
 	}
-	r.send(sent, targets...)
+	slices.Sort(targets)
+	r.send(sent, slices.Compact(targets)...)
 }

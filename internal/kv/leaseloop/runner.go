@@ -42,6 +42,8 @@ type Catalog interface {
 type Options struct {
 	Server  kv.ServerID
 	Catalog Catalog
+	// GetFormat is that of celllease.Options.
+	GetFormat func() kv.Format
 	// Send must neither block nor retain payload.
 	Send   func(to kv.ServerID, payload []byte)
 	Logger *slog.Logger
@@ -88,7 +90,7 @@ func New(options Options) *Runner {
 			r.announcedVersion.Store(max(r.announcedVersion.Load(), uint64(version)))
 			trySend(r.planBehind, struct{}{})
 		},
-		IsRevoker: options.IsRevoker, Submit: r.queueChange, Tuning: r.tuning,
+		IsRevoker: options.IsRevoker, GetFormat: options.GetFormat, Submit: r.queueChange, Tuning: r.tuning,
 	})
 	return r
 }

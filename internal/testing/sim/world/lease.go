@@ -56,7 +56,7 @@ func (m *machine) startLeases(isRevoker func() bool) {
 	node := celllease.New(celllease.Options{
 		Server: m.ID, Send: m.sendLeaseMessage, Now: m.readLeaseClock, Random: w.NewRandom(), Logger: m.newLogger(), Tuning: w.Config.LeaseTuning,
 		// DistributeTopology brings each version.
-		OnCatalogVersion: func(kv.CatalogVersion) {}, IsRevoker: isRevoker,
+		OnCatalogVersion: func(kv.CatalogVersion) {}, IsRevoker: isRevoker, GetFormat: func() kv.Format { return kv.LatestFormat },
 		Submit: func(change *celllease.Change) {
 			w.afterCatalogDelay(process, func() { w.changeLeases(m.ID, change) })
 		},
