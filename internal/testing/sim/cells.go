@@ -120,6 +120,9 @@ func (s *simulation) runCellPhases() {
 	// The last messages of the clients arrive meanwhile.
 	s.RunFor(20 * s.Config.Tuning.ElectionTimeout)
 	s.AwaitConvergence()
+	if s.DrawChance(pathFaultPhaseRate) {
+		s.runPathFaultPhase()
+	}
 	s.runPausedCorePhase()
 	if _, hasPlainKeys := s.workload.(*workload.Registers); hasPlainKeys && s.DrawChance(recoveryPhaseRate) {
 		s.AwaitConvergence()

@@ -29,7 +29,7 @@ var requiredEvents = []string{
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
 	"reads in a cell", "reads of pending keys", "filled values", "verified fills", "publications checked in cells", "reads in a cell while the core is paused",
-	"recoveries with cells", "lost cells", "ended revocations", "returns of revoked groups", "retired witness sets", "leases without the core",
+	"recoveries with cells", "lost cells", "probes during a path fault", "ended revocations", "returns of revoked groups", "retired witness sets", "leases without the core",
 	"frozen clocks", "fast clocks", "restarts of witnesses",
 	move, drain, replacement, reinstallation, "faults during an operation",
 }
