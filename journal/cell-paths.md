@@ -26,6 +26,21 @@ nothing, or got a healthy cell revoked and never activated it again. As the revo
 - The transfer does not use `canTransfer`. A new leader without a path never applies its first entry, a membership change cannot commit, and restarted members do not serve.
 - A first version measured all the time. The simulator requires an idle cluster to be quiet, so idle servers now measure only while one of them waits for an answer, or the revoker does not hear a group.
 
+## Measured
+
+Each case ran in a fresh cluster of real processes, with a core of five, one to three leased cells of five, about 90 updates a second, and a fault of 25 s. Slow means 700 ms in each direction. No update failed, no server of a cell
+failed `/readyz`, and no group was revoked in any of the 42 cases.
+
+| Path | Faults | Cases | Slowest update |
+| --- | --- | --- | --- |
+| The revoker or another leader, to one cell or to all | cut, slow | 20 | 1.2 to 2.5 s |
+| The revoker or another leader, to one cell | cut in one direction | 6 | 1.3 to 2.0 s |
+| Two servers of the core | cut, slow | 6 | 0.1 to 0.3 s |
+| A server of the core and one of a cell | cut, slow | 4 | 0.1 to 0.3 s |
+| Two cells, or two servers of one cell | cut, slow | 6 | 0.1 to 0.3 s |
+
+With f74660f3, a cut between a leader and one of two cells failed 12 updates, and withdrew that cell until the end.
+
 ## Cost
 
 A busy server sends each partner four reports a second, of about 20 bytes for each cell group. It probes a cell's server at most four times a second, and only if no report has come from it. The probes of one server are limited to 1,000 a second,

@@ -9,6 +9,9 @@
 **Fix.** The standbys measure it too. From format 5 on, the members of the metadata group also send each other their times, and each keeps the longest, so a restarted member continues the delay.
 A time in the catalog was rejected: it needs wall clocks that agree, and a write at each interruption. Only a restart of all five members at once starts the delay again.
 
+**Failed attempt.** Adopting every longer time returned the cell after 27 s in place of 32 s on real processes, because each adoption gained a part of a tick. A member now adopts only a time that is 0.7 s longer
+(`TestSharedRecoveriesDoNotShortenTheDelay`).
+
 **Cost.** While the catalog lists a failure, each member sends the four others a message every 0.7 s.
 
 **Tests.** `TestReturnDelayOutlastsChangesOfTheRevoker` and `TestReturnDelayOutlastsARollingRestartOfTheCore` in `internal/kv/celllease`.

@@ -62,10 +62,11 @@ func (d *detector) shareRecoveries() {
 	d.send(&report, slices.DeleteFunc(slices.Clone(d.plan.Metadata[:]), func(server kv.ServerID) bool { return server == d.options.Server })...)
 }
 
-// handleRecoveryReport adopts the recoveries that the sender has observed for longer.
+// handleRecoveryReport adopts the recoveries that the sender has observed for much longer. Each adoption may gain up to a tick,
+// which would add up if the members adopted each other's times in turn.
 func (d *detector) handleRecoveryReport(report *recoveryReport) {
 	for _, reported := range report.Groups {
-		if state, isKnown := d.recoveries[reported.Failure]; isKnown && reported.HeardTime > d.uptime-state.heardSince {
+		if state, isKnown := d.recoveries[reported.Failure]; isKnown && reported.HeardTime > d.uptime-state.heardSince+d.tuning.RenewalInterval {
 			d.recoveries[reported.Failure] = recovery{d.uptime - reported.HeardTime, reported.WasSilent}
 		}
 	}

@@ -61,3 +61,16 @@ func TestOnlyCellReturnsAfterTheFirstDelay(t *testing.T) {
 		f.runUntil(4*time.Second, func() bool { return f.isServing(1) })
 	}
 }
+
+// A report arrives between two ticks of its receiver, whose uptime is then up to a tick behind.
+func TestSharedRecoveriesDoNotShortenTheDelay(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 5, 20*millisecond, 20*millisecond)
+	for _, s := range f.listSite(coreSite) {
+		f.runFor(time.Second + 10*millisecond)
+		s.process.Kill()
+		s.start()
+	}
+	f.cutOffUntilRevoked(3)
+	require.InDelta(t, 32.5, f.runUntil(time.Minute, func() bool { return f.isServing(1) }).Seconds(), 0.5)
+}
