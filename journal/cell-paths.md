@@ -25,6 +25,7 @@ nothing, or got a healthy cell revoked and never activated it again. As the revo
 - The verdict takes 1 to 1.8 s, and a revoker that hears nothing revokes after 1.1 s. A server therefore defers its complaint about an overtaken path, for at most 2 s in 12 s. A cell that is silent for all is not deferred.
 - The transfer does not use `canTransfer`. A new leader without a path never applies its first entry, a membership change cannot commit, and restarted members do not serve.
 - A first version measured all the time. The simulator requires an idle cluster to be quiet, so idle servers now measure only while one of them waits for an answer, or the revoker does not hear a group.
+  That wait is 2.5 s. With half a second, the probes of a distant cell kept causing the next round (seed 5016 at that time).
 
 ## Measured
 

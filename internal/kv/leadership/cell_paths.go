@@ -204,7 +204,7 @@ func (p *CellPaths) Update(now time.Duration) (lateGroups []CellGroup) {
 			}
 			watched.lateUntil = now + p.getPeriod(latePercent)
 		}
-		if now < watched.lateUntil || now-awaitedAt >= p.getPeriod(overtakenPercent) {
+		if now < watched.lateUntil || awaitedAt < expiredAt {
 			p.RequestComparison(now)
 		}
 	}

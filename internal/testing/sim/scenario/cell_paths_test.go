@@ -220,3 +220,16 @@ func TestInterruptedCellMovesNoShard(t *testing.T) {
 	}
 	c.expect(countTransfers(c.Servers) == before, "no shard moves")
 }
+
+// The first answers wake a server while it still waits for a quorum.
+func TestIdleCoreStopsProbingADistantCell(t *testing.T) {
+	c := newCellCluster(t)
+	for _, server := range c.Servers {
+		for _, member := range c.CellServers {
+			c.Network.SetRoundTrip(server.GetNode(), member.GetNode(), 700*time.Millisecond+time.Duration(member.Slot)*100*time.Millisecond)
+		}
+	}
+	c.write()
+	c.CheckQuiescent()
+	c.requireNoViolation()
+}
