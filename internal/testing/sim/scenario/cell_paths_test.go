@@ -57,16 +57,20 @@ func isRevoker(server *world.Server) bool {
 	return status.Leading
 }
 
+// loadValue is a write for which the leader needs no old value. It must run in a task of c.writer.
+func (c *leasedCluster) loadValue(id kv.ShardID) (isAcknowledged bool) {
+	items := []kv.Item{{Key: kv.MakeShardKey(c.key.Zone()+1, id, c.GetShardCount(), 0), Value: []byte{1}}}
+	return c.writer.Write(c.t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: id, Items: items})[0].Err == nil
+}
+
 // startTimedWrites writes to each data shard five times a second.
 func (c *leasedCluster) startTimedWrites() {
 	c.pendingSince = make([]time.Duration, c.GetShardCount())
 	for index := range c.pendingSince {
-		id := kv.ShardID(index + 1)
-		items := []kv.Item{{Key: kv.MakeShardKey(c.key.Zone()+1, id, c.GetShardCount(), 0), Value: []byte{1}}}
 		c.pendingSince[index] = c.Now()
 		c.writer.GetProcess().Go(func() {
 			for ; ; c.GetTask().Sleep(200 * time.Millisecond) {
-				if c.writer.Write(c.t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: id, Items: items})[0].Err == nil {
+				if c.loadValue(kv.ShardID(index + 1)) {
 					c.longestWrite, c.pendingSince[index] = max(c.longestWrite, c.Now()-c.pendingSince[index]), c.Now()
 				}
 			}
@@ -150,8 +154,8 @@ func TestRestartedCoreLeavesALeaderWithoutCells(t *testing.T) {
 	c.startTimedWrites()
 	c.cutPath(c.A, c.CellServers)
 	c.isolate(c.A)
-	c.startWrite()
-	c.RunFor(2 * roundTrips)
+	c.start(c.writer, func() bool { return c.loadValue(dataShard) })
+	c.RunFor(4 * roundTrips)
 	for _, server := range c.Servers {
 		server.Crash()
 	}
@@ -179,11 +183,14 @@ func TestPreferredLeaderReturnsOnlyWithItsPath(t *testing.T) {
 
 // The revoker's own entries are overdue before its partners have shown that its path is at fault.
 func TestRevokerWithoutADistantCellDoesNotRevokeIt(t *testing.T) {
-	c := newLeasedCluster(t, 2, 150*time.Millisecond)
-	c.startTimedWrites()
-	c.cutPath(c.E, c.Cells[0].Servers)
-	c.requireProgress(2*settlingTime, maxPathPause)
-	c.requireUndisturbedCells()
+	for phase := range time.Duration(3) {
+		c := newLeasedCluster(t, 2, 150*time.Millisecond)
+		c.startTimedWrites()
+		c.RunFor(phase * 130 * time.Millisecond)
+		c.cutPath(c.E, c.Cells[0].Servers)
+		c.requireProgress(settlingTime, maxPathPause)
+		c.requireUndisturbedCells()
+	}
 }
 
 func TestRevokedCellReturnsWithoutAPathToTheRevoker(t *testing.T) {
@@ -206,17 +213,22 @@ func TestIdleRevokerWithoutACellKeepsItsWitnesses(t *testing.T) {
 	c.expect(c.GetLeases().GetNewestSet().Number == before, "the witnesses stay the same")
 }
 
-// The cell's paths to the servers of the core end and return one after the other.
+// A loses the cell a little before the other servers, and regains it a little after them, in different phases of the probes.
 func TestInterruptedCellMovesNoShard(t *testing.T) {
 	c := newLeasedCluster(t, 2, 0)
 	c.startTimedWrites()
 	before := countTransfers(c.Servers)
-	for _, state := range []world.LinkState{world.Disconnected, world.Connected} {
-		for _, server := range c.Servers {
-			c.setBothWays(listNodes(server), listNodes(c.Cells[0].Servers...), state)
-			c.RunFor(100 * time.Millisecond)
-		}
-		c.RunFor(2 * settlingTime)
+	core, cell := listNodes(c.Servers...), listNodes(c.Cells[0].Servers...)
+	for range 6 {
+		c.cutPath(c.A, c.Cells[0].Servers)
+		c.RunFor(450 * time.Millisecond)
+		c.setBothWays(core, cell, world.Disconnected)
+		c.RunFor(3 * time.Second)
+		c.Network.Heal()
+		c.cutPath(c.A, c.Cells[0].Servers)
+		c.RunFor(200 * time.Millisecond)
+		c.Network.Heal()
+		c.RunFor(1290 * time.Millisecond)
 	}
 	c.expect(countTransfers(c.Servers) == before, "no shard moves")
 }
