@@ -31,3 +31,14 @@ A note is written when the leader evaluates the stripe, so a transaction that la
 
 The command reads the history and the unpublished events, and so knows a position in each journal. Its update carries that position, and the leader refuses it if the key has an event
 from there on. It also refuses if those records are trimmed, and the command then reads again. Only these commands pay for the check.
+
+## Cost
+
+These are times of the diff in `benchmarks/reconcile.sh`, with five servers, the load and the command all on three cores. No run refused a name.
+
+| Case | f74660f3 | With the check |
+| --- | --- | --- |
+| 20,000 changes beside 1,000 updates a second, which ended before the command | 25.0 s, 25.7 s | 29.4 s, 27.2 s |
+| 5,000 changes beside 4,000 updates a second, three runs on one cluster | 23.2 s, 25.7 s, 27.5 s | 28.2 s, 30.2 s, 30.6 s |
+
+A journal is trimmed about every 32 KiB. A command that is far from a cluster with few and very busy shards can therefore fail the check ten times in a row, and then refuses the name. That was not measured.
