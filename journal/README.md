@@ -7,6 +7,10 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [Long attacks at full size, and the collapse after their end](return-at-full-size.md)
 - [Members of cells that return](recovery-of-cells.md)
+- [Leaders follow the paths to the cells](cell-paths.md)
+- [One forwarder for updates and API requests](forwarding-through-a-cell.md)
+- [How a diff or an undo learns of every later update](later-writes.md)
+- [Stale answers come from a snapshot of the cell](stale-snapshots.md)
 - [The final design at full size, and its limits](limits.md)
 - [The final figures beside 2f04df9](final-figures.md)
 - [The protocol of cells](cells.md)

@@ -421,10 +421,51 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N562: a leader with an empty buffer made serving members discard their shards](N562-empty-buffer-discards-shards.md)
 - [N563: a member that lacked a minute of updates needed both a whole fill and a backlog](N563-fill-and-backlog.md)
 - [N565: each new term restarted a catch-up from its first page](N565-catch-up-restarts.md)
+- [N570: a PATCH through a cell overwrote a later update](N570-late-change-through-a-cell.md)
+- [N571: an update got NOTAUTH and was applied](N571-rejection-of-an-applied-update.md)
+- [N572: cells kept forwarding to a server without a quorum](N572-cell-uses-server-without-quorum.md)
+- [N573: one wrong clock in the core failed three quarters of the updates through cells](N573-wrong-clock-attracts-updates.md)
+- [N574: one paused server of the core blocked the API of a busy cell server for 25 s](N574-paused-server-blocks-cell-api.md)
+- [N575: a diff through a cell was applied in part, and got status 503](N575-diff-through-a-cell-applied-in-part.md)
+- [N576: a zone was created through a cell, and the response was 502](N576-created-zone-gets-502.md)
+- [N577: an aborted export through a cell looked complete over HTTP/1.0](N577-aborted-export-through-a-cell.md)
+- [N578: large TXT records stopped the change feed through a cell](N578-feed-stalls-through-a-cell.md)
+- [N579: refused requests took a cell server to 400 MiB](N579-refused-bodies-use-memory.md)
+- [N580: `--diff --since` undid a deletion that was acknowledged while it ran](N580-diff-undoes-a-deletion.md)
+- [N581: `--diff --since` reverted an update that wrote the present records](N581-diff-reverts-an-update-without-an-effect.md)
+- [N582: after the serial was lowered, the feed skipped changes and a diff deleted later updates](N582-repeated-serial.md)
 - [N583: `--diff` deleted every DS record without a confirmation](N583-diff-deletes-every-ds-record.md)
 - [N584: a file that lacked its last 1% deleted those names without a question](N584-file-without-its-last-percent.md)
 - [N587: after a power loss, `zone changes --cursor-file` omitted changes](N587-cursor-outlasts-the-output.md)
+- [N588: the feed reordered the changes of one name at a split](N588-feed-order-at-a-split.md)
+- [N589: `--diff` conflicted with itself at a split point, and exited with 0](N589-diff-conflicts-with-itself.md)
 - [N590: `--diff` changed the zone and exited with 1](N590-diff-exits-with-1-after-a-change.md)
+- [N591: an ignored addition let a key delete any number of names](N591-ignored-addition-evades-limit.md)
+- [N592: a limited key took over 5,000 delegations by registering their suffix](N592-delegation-hides-names.md)
+- [N593: a witness set that had lost its majority blocked every revocation for good](N593-witness-set-never-ends.md)
+- [N594: `cell drain` succeeded while the cells were still witnesses](N594-drained-cells-stay-witnesses.md)
+- [N595: one server of the core with no path, or a slow one, to the cells stopped its shards' updates and all serials](N595-leader-without-cells.md)
+- [N596: one broken path between a server of the core and a cell withdrew the whole cell](N596-one-path-withdraws-cell.md)
+- [N602: each change of the metadata leader restarted a cell's return delay](N602-leader-change-restarts-return-delay.md)
+- [N603: three short cuts kept the only cell out for 32 s, and five for 8 minutes](N603-only-cell-kept-out.md)
+- [N607: after `shard recover`, a restarted cell server never filled an idle shard](N607-restarted-cell-never-fills-a-recovered-shard.md)
+- [N613: after `shard recover`, a cell that was only cut off gave old values](N613-recovery-beside-a-cut-off-cell.md)
+- [N614: cells served a secondary zone past its EXPIRE time](N614-secondary-zone-outlives-its-expiry.md)
+- [N615: cells ignored the renewed mirrors, so the whole zone became bogus](N615-cells-ignore-renewed-mirrors.md)
+- [N616: a cell that was removed while cut off kept giving stale answers, and stayed ready](N616-removed-cell-keeps-stale-answers.md)
+- [N617: stale answers showed half of an update](N617-stale-answer-shows-half-an-update.md)
+- [N618: stale answers carried expired signatures, and their full TTL](N618-stale-answer-with-expired-signature.md)
+- [N619: a stale REFUSED was not marked](N619-stale-refused-is-not-marked.md)
+- [N620: a cell with `max_stale_age` answered only SERVFAIL while `/readyz` succeeded](N620-ready-without-stale-answers.md)
+- [N621: stale answers ended when the core's processes ran but could not serve](N621-stale-answers-need-a-silent-core.md)
+- [N622: the documented rollback replaced the KSK without a question](N622-rollback-replaces-ksk.md)
+- [N623: `backup --replace` overwrote the only archive of a deleted zone](N623-backup-overwrites-deleted-zone.md)
+- [N634: `shard recover` refused after the servers that it had listed were stopped](N634-recovery-refuses-after-the-listed-stop.md)
+- [N640: the ICANN ratio exceeded 1, and omitted unanswered queries](N640-icann-ratio.md)
+- [N650: with the kernel filter, `top` named quiet networks as the busiest](N650-top-names-quiet-networks.md)
+- [N670: the Go client returned stale answers beside current servers](N670-client-returns-stale-answers.md)
+- [N672: through a cell, a failed read of a zone looked like an empty zone](N672-failed-zone-read-looks-empty.md)
+- [N676: a late deletion removed a newer zone](N676-late-deletion-of-a-zone.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)
