@@ -1,12 +1,14 @@
 package cells_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/defense"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -64,6 +67,16 @@ func waitForTruncation(t *testing.T, expected bool, processes ...*harness.Proces
 			return err
 		})
 	}
+}
+
+// waitForSavedEntries returns the content of the process's file of rules.
+func waitForSavedEntries(t *testing.T, process *harness.Process, expectedCount int) (content []byte) {
+	t.Helper()
+	testutil.WaitUntil(t, fmt.Sprintf("the file has %d entries", expectedCount), func() bool {
+		content, _ = os.ReadFile(filepath.Join(process.LoadConfig().StateDir, "rules"))
+		return strings.Count(string(content), "Message") == expectedCount
+	})
+	return content
 }
 
 func TestRulesOfACellAndOfTheFleet(t *testing.T) {
@@ -127,11 +140,80 @@ func TestRulesWorkWithoutTheCoreAndReachLateServers(t *testing.T) {
 	}
 
 	// A process that starts alone has its rules from its own file.
-	path := filepath.Join(restarted.LoadConfig().StateDir, "rules")
-	testutil.WaitUntil(t, "the file has both entries", func() bool { content, _ := os.ReadFile(path); return strings.Count(string(content), "Message") == 2 })
+	waitForSavedEntries(t, restarted, 2)
 	harness.KillAll(cluster.Processes()...)
 	restarted.Restart()
 	waitForTruncation(t, true, restarted)
+}
+
+func TestRulesOfARevokedCertificateReachLateServers(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	late := cluster.Cells[0][4]
+	removed := changeRule(t, cluster, "add", "--type", "NULL")
+	waitForSavedEntries(t, late, 1)
+	harness.KillAll(late)
+	changeRule(t, cluster, "remove", removed.Rule.ID)
+	added := changeRule(t, cluster, "add", "--suffix", "www.example", "--action", "truncate", "--yes")
+	waitForTruncation(t, true, cluster.Nodes...)
+	oldSerial := regexp.MustCompile(`old serial (\w+)`).FindStringSubmatch(cluster.Run("cert", "rotate", "--admin"))[1]
+	cluster.Run("cert", "revoke", oldSerial)
+	waitForOutput(t, cluster, []string{"rule", "list"}, "truncate suffix www.example. fleet", "certificate "+oldSerial)
+
+	late.Restart()
+	waitForTruncation(t, true, late)
+	waitForMetric(t, late, rulesMetric, 1)
+	changeRule(t, cluster, "remove", added.Rule.ID)
+	waitForTruncation(t, false, cluster.Processes()...)
+}
+
+func TestRulesOfAnotherClusterAreIgnored(t *testing.T) {
+	cluster, lost := startCluster(t, 0, 0), harness.Start(t, harness.Options{})
+	changeRule(t, lost, "add", "--suffix", "www.example", "--action", "truncate", "--yes")
+	content := waitForSavedEntries(t, lost.Nodes[0], 1)
+	server := cluster.Nodes[0]
+	harness.KillAll(append(lost.Processes(), server)...)
+	require.NoError(t, os.WriteFile(filepath.Join(server.LoadConfig().StateDir, "rules"), content, 0o600))
+	server.Restart()
+	waitForTruncation(t, false, server)
+	require.Zero(t, server.ReadMetric(rulesMetric))
+}
+
+func TestRemovedRulesDoNotFillTheStore(t *testing.T) {
+	const capacity = 4096
+	cluster := startCluster(t, 0, 0)
+	server := cluster.Nodes[0]
+	changeRule(t, cluster, "add", "--suffix", "www.example", "--action", "truncate", "--yes")
+	var entries []struct{ Message, Proof []byte }
+	require.NoError(t, json.Unmarshal(waitForSavedEntries(t, server, 1), &entries))
+	harness.KillAll(server)
+	credentials := testutil.RequireValue(pki.LoadCredentials(server.LoadConfig().Credentials))
+	for len(entries) < capacity {
+		message := fmt.Appendf(nil, "stripedns rule 1\n"+`{"id": "%010x", "removed": true, "issued_at": %q, "retained_until": %q}`,
+			len(entries), time.Now().Format(time.RFC3339Nano), time.Now().Add(time.Hour).Format(time.RFC3339))
+		entries = append(entries, struct{ Message, Proof []byte }{message, testutil.RequireValue(credentials.Sign(message))})
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(server.LoadConfig().StateDir, "rules"), testutil.RequireValue(json.Marshal(entries)), 0o600))
+	server.Restart()
+	// The newer half remains, with the checkpoint and the rule in force.
+	for _, process := range cluster.Processes() {
+		waitForSavedEntries(t, process, capacity/2+2)
+	}
+	changeRule(t, cluster, "add", "--type", "NULL")
+	for _, process := range cluster.Processes() {
+		waitForMetric(t, process, rulesMetric, 2)
+	}
+}
+
+func TestRulesThatStopValidationNeedConfirmation(t *testing.T) {
+	cluster := startCluster(t, 0, 0)
+	changeRule(t, cluster, "remove", changeRule(t, cluster, "add", "--type", "DNSKEY").Rule.ID)
+	cluster.Run("zone", "sign", origin)
+	for _, condition := range [][]string{{"DNSKEY"}, {"DS"}, {"ANY,DNSKEY", "--suffix", origin}, {"DNSKEY", "--network", "0.0.0.0/0"}} {
+		require.Contains(t, cluster.Execute(append([]string{"rule", "add", "--type"}, condition...)...).Stderr, "validating resolvers fail", condition)
+	}
+	for _, flag := range []string{"--action=truncate", "--trial", "--network=192.0.2.0/24", "--suffix=www.example", "--yes"} {
+		changeRule(t, cluster, "add", "--type", "DNSKEY", flag)
+	}
 }
 
 func TestRulesThroughTheAPINeedAnOperator(t *testing.T) {

@@ -242,5 +242,24 @@ func (r Rule) IsBroad(state *catalog.State) bool {
 		coversZone = coversZone || compiled.matchesName([]byte(served.Name))
 	}
 	return r.Action != Override && coversZone && slices.ContainsFunc([]uint16{dns.TypeA, dns.TypeAAAA, dns.TypeNS}, compiled.matchesType) &&
-		(len(r.Networks) == 0 || slices.ContainsFunc(compiled.networks, func(network netip.Prefix) bool { return network.Bits() <= minNarrowNetworkBits }))
+		compiled.matchesManyClients()
+}
+
+// StopsValidation reports whether a normalized rule selects the DNSKEY or DS queries of a signed zone by their type, and drops them for a large
+// part of all clients. Those queries are few, but the validation of all other answers depends on them.
+func (r Rule) StopsValidation(state *catalog.State) bool {
+	compiled := Compile(r, nil)
+	if r.Action != Drop || !compiled.matchesManyClients() || !slices.Contains(compiled.types, dns.TypeDNSKEY) && !slices.Contains(compiled.types, dns.TypeDS) {
+		return false
+	}
+	for served := range state.VisitZones {
+		if served.Layout.Chain != nil && compiled.matchesName([]byte(served.Name)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Matcher) matchesManyClients() bool {
+	return len(m.networks) == 0 || slices.ContainsFunc(m.networks, func(network netip.Prefix) bool { return network.Bits() <= minNarrowNetworkBits })
 }

@@ -55,12 +55,15 @@ func WriteRules(output io.Writer, list *defense.RuleList) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tRULE\tSCOPE\tEXPIRES IN\tAPPLIED\tMATCHES\tAUTHOR\tCOMMENT")
 	for _, status := range list.Rules {
-		matches := fmt.Sprint(status.MatchCount)
+		matches, expiry := fmt.Sprint(status.MatchCount), max(time.Until(status.ExpiresAt), 0).Round(time.Second).String()
+		if status.ExpiresAt.IsZero() {
+			expiry = "unknown"
+		}
 		if status.Action == rule.Override {
 			matches = "-"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%v\t%d/%d\t%s\t%s\t%s\n", status.ID, status.Description, cmp.Or(status.Cell, "fleet"),
-			max(time.Until(status.ExpiresAt), 0).Round(time.Second), status.AppliedCount, status.FrontEndCount, matches, status.Author, status.Comment)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\t%s\n", status.ID, status.Description, cmp.Or(status.Cell, "fleet"),
+			expiry, status.AppliedCount, status.FrontEndCount, matches, status.Author, status.Comment)
 	}
 	writeMissing(table, list.Coverage, "the counts are without them")
 	return table.Flush()

@@ -30,6 +30,8 @@ const (
 	syncInterval, syncsPerSource = 3 * time.Second, 100
 	// gatewaySyncInterval applies to a gateway's source in a cell, which is its only one while the core is down.
 	gatewaySyncInterval = 400 * time.Millisecond
+	// maintenanceInterval bounds the time for which the core offers an entry with a revoked certificate.
+	maintenanceInterval = time.Second
 	// maxExpiryWait bounds the effect of a step of the wall clock on the expiry of a rule.
 	maxExpiryWait = 10 * time.Second
 	trialLabel    = "trial"
@@ -119,28 +121,80 @@ func NewAgent(options AgentOptions) *Agent {
 	a.applyEntries(time.Now())
 	transport.Handle(options.Peer, askMethod, func(_ context.Context, asked request) (report, error) { return a.answer(asked), nil })
 	transport.Handle(options.Peer, syncMethod, func(_ context.Context, known digest) ([]signedEntry, error) {
-		if entries := a.store.list(time.Now()); getDigest(entries) != known {
-			return listSigned(entries), nil
+		if entries := a.store.listValid(time.Now()); getDigest(entries) != known {
+			return a.store.listSigned(entries), nil
 		}
 		return nil, nil
 	})
-	if !options.IsGateway && options.Cell == "" {
+	if a.isInCore() {
 		serveRelay(options.Peer)
 	}
 	return a
 }
 
+func (a *Agent) isInCore() bool { return !a.options.IsGateway && a.options.Cell == "" }
+
+// loadEntries accepts revoked and expired certificates, because each entry was verified before it was saved.
 func (a *Agent) loadEntries() error {
 	var entries []signedEntry
 	content, err := os.ReadFile(a.options.Path)
 	if err == nil {
 		err = json.Unmarshal(content, &entries)
 	}
+	savedCount, isOfCluster := len(entries), map[string]bool{}
+	entries = slices.DeleteFunc(entries, func(entry signedEntry) bool {
+		_, certificate := pki.SplitProof(entry.Proof)
+		if _, isChecked := isOfCluster[string(certificate)]; !isChecked {
+			isOfCluster[string(certificate)] = a.options.Peer.IsOfCluster(certificate)
+		}
+		return !isOfCluster[string(certificate)]
+	})
+	if len(entries) < savedCount {
+		a.options.Logger.Warn("ignoring the saved rules of another cluster", "path", a.options.Path, "entry_count", savedCount-len(entries))
+	}
 	return errors.Join(err, a.store.merge(entries, true, time.Now()))
 }
 
+// renewProofs finds the entries whose certificate is no longer valid. A server of the core signs them again, and other processes fetch those proofs.
+func (a *Agent) renewProofs() error {
+	messages := a.store.markInvalidProofs(time.Now())
+	if !a.isInCore() {
+		return nil
+	}
+	for _, message := range messages {
+		if _, err := a.options.signEntry(a.store, message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// signEntry signs an encoded entry, and adds it to target.
+func (c *Cluster) signEntry(target *store, message []byte) (signed signedEntry, err error) {
+	signed.Message = message
+	if signed.Proof, err = c.Peer.Sign(message); err != nil {
+		return signed, err
+	}
+	return signed, target.add(signed, false, time.Now())
+}
+
+// maintainEntries runs until ctx is done.
+func (a *Agent) maintainEntries(ctx context.Context) {
+	for {
+		if err := a.renewProofs(); err != nil {
+			a.options.Logger.Warn("cannot sign the rules of an invalid certificate again", "error", err)
+		}
+		if err := a.maybeIssueCheckpoint(ctx); err != nil && ctx.Err() == nil {
+			a.options.Logger.Warn("cannot discard the oldest removals of rules", "error", err)
+		}
+		if timeutil.Sleep(ctx, maintenanceInterval) != nil {
+			return
+		}
+	}
+}
+
 func (a *Agent) saveEntries() {
-	content, err := json.Marshal(listSigned(a.store.list(time.Now())))
+	content, err := json.Marshal(a.store.listSigned(a.store.list(time.Now())))
 	if err == nil {
 		err = secretfile.Write(a.options.Path, content)
 	}
@@ -156,6 +210,7 @@ func (a *Agent) Run(ctx context.Context) {
 	for _, isNear := range []bool{true, false} {
 		tasks.Go(func() { a.followSources(ctx, isNear) })
 	}
+	tasks.Go(func() { a.maintainEntries(ctx) })
 	for slot := 0; a.options.IsGateway && slot < kv.GroupSize; slot++ {
 		tasks.Go(func() { a.answerRelay(ctx, slot) })
 	}
@@ -227,7 +282,7 @@ func (a *Agent) answer(asked request) (reply report) {
 	for _, entry := range a.applyEntries(time.Now()) {
 		reply.Applied[entry.ID] = appliedRule{entry.IssuedAt, entry.matchCount.Load()}
 	}
-	if reply.Digest = getDigest(a.store.list(time.Now())); asked.IncludesTop {
+	if reply.Digest = getDigest(a.store.listValid(time.Now())); asked.IncludesTop {
 		reply.Top = a.options.FrontEnd.GetTop()
 	}
 	if asked.Candidate != nil {
@@ -274,7 +329,7 @@ func (a *Agent) listSources(isNear bool) []catalog.Server {
 
 // fetchEntries merges the entries of server into target.
 func (c *Cluster) fetchEntries(ctx context.Context, target *store, server kv.ServerID) error {
-	entries, err := kvclient.Call(ctx, c.Routes, server, syncMethod, getDigest(target.list(time.Now())))
+	entries, err := kvclient.Call(ctx, c.Routes, server, syncMethod, getDigest(target.listValid(time.Now())))
 	return errors.Join(err, target.merge(entries, false, time.Now()))
 }
 

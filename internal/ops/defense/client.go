@@ -50,7 +50,7 @@ func (a *Agent) NewClient() *Client {
 
 // RuleStatus is an entry with the front ends that apply it.
 type RuleStatus struct {
-	// Entry has only an ID if its author's certificate is no longer valid. With IsRemoved, some front ends have missed the removal.
+	// Entry has only an ID if no server has offered it with a valid certificate. With IsRemoved, some front ends have missed the removal.
 	Entry
 	Description string `json:"description"`
 	// AppliedCount of the FrontEndCount in the rule's scope apply it. MatchCount sums their matches since the rule or the process began.
@@ -96,7 +96,7 @@ func describeRule(entry Entry, replies []reply) RuleStatus {
 	if entry.IsRemoved {
 		status.Description = "removed, but still applied"
 	} else if entry.Action == "" {
-		status.Description = "unknown: its signature is no longer valid"
+		status.Description = "still applied, but no server has it with a valid signature"
 	}
 	for index := range replies {
 		if !entry.appliesTo(replies[index].cell) {
@@ -113,7 +113,7 @@ func describeRule(entry Entry, replies []reply) RuleStatus {
 // pollEntries is poll, and also merges the entries of the servers into the client's store.
 func (c *Client) pollEntries(ctx context.Context, cell string, asked request, isPreliminary bool) ([]reply, error) {
 	replies, err := c.poll(ctx, cell, asked, isPreliminary)
-	sources, own := map[digest]kv.ServerID{}, getDigest(c.store.list(time.Now()))
+	sources, own := map[digest]kv.ServerID{}, getDigest(c.store.listValid(time.Now()))
 	for index := range replies {
 		if reply := &replies[index]; reply.failure == "" && !reply.isGateway && reply.Digest != own && sources[reply.Digest] == 0 && len(sources) < maxFetchCount {
 			sources[reply.Digest] = reply.id
@@ -167,6 +167,8 @@ func (c *Client) AddRule(ctx context.Context, addition Addition) (*Change, error
 	case addition.IsConfirmed || added.IsTrial:
 	case share != nil && *share > maxUnconfirmedShare:
 		return nil, fmt.Errorf("%w: it would affect %.0f%% of the ordinary queries", ErrNeedsConfirmation, 100**share)
+	case added.StopsValidation(c.GetState()):
+		return nil, fmt.Errorf("%w: it drops the DNSKEY or DS queries of a signed zone, without which validating resolvers fail its lookups", ErrNeedsConfirmation)
 	case share == nil && added.IsBroad(c.GetState()):
 		return nil, fmt.Errorf("%w: it covers a whole zone, and the ordinary queries are too few to measure its effect", ErrNeedsConfirmation)
 	}
@@ -219,22 +221,23 @@ func (c *Client) RemoveRule(ctx context.Context, id, author string) (*Change, er
 }
 
 // issueEntry sets entry.IssuedAt, and sends entry to the front ends that it applies to.
-func (c *Client) issueEntry(ctx context.Context, entry Entry) (_ *Change, err error) {
+func (c *Client) issueEntry(ctx context.Context, entry Entry) (*Change, error) {
 	entry.IssuedAt = time.Now().UTC()
-	retained := retainedEntry{entry, entry.ExpiresAt}
+	retained := retainedEntry{Entry: entry, RetainedUntil: entry.ExpiresAt}
 	if previous := c.store.find(entry.ID); previous != nil {
 		retained.IssuedAt = slices.MaxFunc([]time.Time{entry.IssuedAt, previous.IssuedAt.Add(1)}, time.Time.Compare)
 		retained.RetainedUntil = slices.MaxFunc([]time.Time{entry.ExpiresAt, previous.RetainedUntil}, time.Time.Compare)
 	} else if entry.IsRemoved {
 		retained.RetainedUntil = entry.IssuedAt.Add(MaxDuration)
 	}
-	var signed signedEntry
-	if signed.Message, err = retained.encode(); err == nil {
-		signed.Proof, err = c.Peer.Sign(signed.Message)
+	if checkpoint := c.store.find(checkpointID); checkpoint != nil && !retained.IssuedAt.After(checkpoint.IssuedAt) {
+		retained.IssuedAt = checkpoint.IssuedAt.Add(1)
 	}
-	if err == nil {
-		err = c.store.add(signed, false, time.Now())
+	message, err := retained.encode()
+	if err != nil {
+		return nil, err
 	}
+	signed, err := c.signEntry(c.store, message)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,10 @@ package defense
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func newFixture() *fixture {
 
 func newEntry(source rule.Rule, issuedAfter, duration time.Duration) retainedEntry {
 	issuedAt := startTime.Add(issuedAfter)
-	return retainedEntry{Entry{ID: source.GetID(), Rule: source, IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(duration)}, issuedAt.Add(duration)}
+	return retainedEntry{Entry: Entry{ID: source.GetID(), Rule: source, IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(duration)}, RetainedUntil: issuedAt.Add(duration)}
 }
 
 func (f *fixture) sign(role pki.Role, entry retainedEntry) signedEntry {
@@ -59,7 +61,7 @@ func TestStoreAcceptsOnlyEntriesOfAdministratorsAndTheCore(t *testing.T) {
 func TestRemovedRuleDoesNotReturn(t *testing.T) {
 	f, entry := newFixture(), newEntry(dropAny, 0, time.Hour)
 	added := f.sign(pki.RoleAdmin, entry)
-	removal := f.sign(pki.RoleAdmin, retainedEntry{Entry{ID: entry.ID, IsRemoved: true, IssuedAt: startTime.Add(time.Second)}, entry.ExpiresAt})
+	removal := f.sign(pki.RoleAdmin, retainedEntry{Entry: Entry{ID: entry.ID, IsRemoved: true, IssuedAt: startTime.Add(time.Second)}, RetainedUntil: entry.ExpiresAt})
 	other := newStore(f.verify)
 	require.NoError(t, f.merge([]signedEntry{added, removal}, false, startTime))
 	require.NoError(t, other.merge([]signedEntry{removal, added}, false, startTime))
@@ -68,6 +70,70 @@ func TestRemovedRuleDoesNotReturn(t *testing.T) {
 	require.Empty(t, f.list(entry.ExpiresAt))
 	require.NoError(t, f.add(added, false, entry.ExpiresAt))
 	require.Nil(t, f.find(entry.ID))
+}
+
+func TestStoreRefusesARuleOfOverThirtyDays(t *testing.T) {
+	f := newFixture()
+	require.ErrorContains(t, f.add(f.sign(pki.RoleAdmin, newEntry(dropAny, 0, 2*MaxDuration)), false, startTime), "the rule lasts until")
+	require.NoError(t, f.add(f.sign(pki.RoleAdmin, newEntry(dropAny, 0, MaxDuration)), false, startTime))
+}
+
+func TestStoreReplacesOnlyAnInvalidProof(t *testing.T) {
+	f, entry := newFixture(), newEntry(dropAny, 0, time.Hour)
+	original, renewed := f.sign(pki.RoleAdmin, entry), f.sign(pki.RoleServer, entry)
+	require.NoError(t, f.merge([]signedEntry{original, renewed}, false, startTime))
+	require.Empty(t, f.markInvalidProofs(startTime))
+	require.Equal(t, []signedEntry{original}, f.listSigned(f.listValid(startTime)))
+
+	stored, verify := f.find(entry.ID), f.verify
+	f.verify = func(message, proof []byte) (pki.Identity, error) {
+		if slices.Equal(proof, original.Proof) {
+			return pki.Identity{}, errors.New("the certificate is revoked")
+		}
+		return verify(message, proof)
+	}
+	require.Equal(t, [][]byte{original.Message}, f.markInvalidProofs(startTime))
+	require.Error(t, f.add(original, false, startTime))
+	require.ErrorIs(t, f.add(f.sign(pki.RoleGateway, entry), false, startTime), catalog.ErrForbiddenRole)
+	require.Empty(t, f.listValid(startTime))
+	require.NoError(t, f.add(renewed, false, startTime))
+	require.Equal(t, []signedEntry{renewed}, f.listSigned(f.listValid(startTime)))
+	require.Same(t, stored, f.find(entry.ID), "the rule keeps its count of matches")
+}
+
+func TestCheckpointFreesAFullStoreAndKeepsRemovedRulesRemoved(t *testing.T) {
+	f := newFixture()
+	sign := func(entry retainedEntry) signedEntry { return f.sign(pki.RoleAdmin, entry) }
+	newRule := func(index int) retainedEntry {
+		return newEntry(rule.Rule{Action: rule.Drop, Suffixes: []string{fmt.Sprintf("n%d.", index)}}, time.Duration(index), MaxDuration)
+	}
+	surviving, removed, late := newEntry(dropAny, 0, MaxDuration), newRule(1), newRule(maxEntryCount)
+	// outdated has missed one removal, and empty has missed everything.
+	outdated, empty := newStore(f.verify), newStore(f.verify)
+	for _, target := range []*store{f.store, outdated} {
+		require.NoError(t, target.merge([]signedEntry{sign(surviving), sign(removed)}, false, startTime))
+		for index := 2; index < maxEntryCount; index++ {
+			removal := newRule(index)
+			removal.IsRemoved = true
+			require.NoError(t, target.add(signedEntry{Message: testutil.RequireValue(removal.encode())}, true, startTime))
+		}
+	}
+	removal := newRule(1)
+	removal.IsRemoved, removal.IssuedAt = true, removed.IssuedAt.Add(1)
+	require.NoError(t, f.add(sign(removal), false, startTime))
+	require.ErrorContains(t, f.add(sign(late), false, startTime), "too many rules")
+
+	require.NoError(t, f.merge([]signedEntry{sign(*planCheckpoint(f.list(startTime), startTime)), sign(late)}, false, startTime))
+	require.Len(t, f.list(startTime), recentEntryCount+3)
+	require.Nil(t, planCheckpoint(f.list(startTime), startTime))
+	for _, target := range []*store{outdated, empty} {
+		require.NoError(t, target.merge(f.listSigned(f.list(startTime)), true, startTime))
+		require.NoError(t, target.add(sign(removed), false, startTime))
+		require.Equal(t, getDigest(f.list(startTime)), getDigest(target.list(startTime)))
+		require.Nil(t, target.find(removed.ID))
+		require.True(t, target.find(surviving.ID).isInForce(startTime))
+		require.True(t, target.find(late.ID).isInForce(startTime))
+	}
 }
 
 func TestSettingOfACellPrecedesThatOfTheFleet(t *testing.T) {

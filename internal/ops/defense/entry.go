@@ -4,7 +4,7 @@
 // Rules must work while the core is down, so they are not in the catalog. An administrator or a server of the core signs each
 // Entry, and a Client sends it straight to every front end. The Agent of each process keeps the newest entry of each ID in a Store,
 // and regularly compares that with two others, so one that was unreachable catches up. A removal is an entry too. A cell can pass
-// entries on, but cannot make one.
+// entries on, but cannot make one. Once an entry's certificate is revoked or expired, the servers of the core that hold it sign it again.
 package defense
 
 import (
@@ -45,6 +45,8 @@ type Entry struct {
 type retainedEntry struct {
 	Entry
 	RetainedUntil time.Time `json:"retained_until"`
+	// SurvivingIDs belongs to the checkpoint.
+	SurvivingIDs []string `json:"surviving_ids,omitempty"`
 }
 
 // signedEntry is the form of an entry in messages and on disk.

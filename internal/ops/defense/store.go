@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxEntryCount bounds the rules and the retained removals. At capacity an entry with a new ID is refused.
+	// maxEntryCount bounds the rules and the retained removals. At capacity an entry with a new ID is refused, which checkpoints prevent.
 	maxEntryCount = 4096
 	// maxRefusalCount bounds the signatures that one message makes a process verify in vain.
 	maxRefusalCount = 8
@@ -30,14 +30,17 @@ type verifyFunc func(message, proof []byte) (pki.Identity, error)
 
 type storedEntry struct {
 	retainedEntry
-	signed     signedEntry
 	matchCount *atomic.Uint64
+	// The mutex of the store guards signed.Proof and hasInvalidProof.
+	signed signedEntry
+	// hasInvalidProof is set once the certificate in the proof is revoked or expired. The entry still applies, but no peer would accept it.
+	hasInvalidProof bool
 }
 
 // store holds the newest entry of each ID. It is safe for concurrent use.
 type store struct {
 	verify verifyFunc
-	// changed is signaled after each new entry.
+	// changed is signaled after each new entry or proof.
 	changed chan struct{}
 	mutex   sync.Mutex
 	entries map[string]*storedEntry
@@ -62,14 +65,16 @@ func (s *store) merge(entries []signedEntry, isTrusted bool, now time.Time) (fir
 
 func (s *store) add(signed signedEntry, isTrusted bool, now time.Time) error {
 	entry, err := decodeEntry(signed.Message)
-	added := &storedEntry{entry, signed, new(atomic.Uint64)}
+	added := &storedEntry{retainedEntry: entry, signed: signed, matchCount: new(atomic.Uint64)}
 	switch {
 	case err != nil:
 		return err
-	case !now.Before(entry.RetainedUntil) || !added.replaces(s.find(entry.ID)):
+	case !now.Before(entry.RetainedUntil) || !s.isNeeded(added):
 		return nil
 	case entry.IssuedAt.Sub(now) > maxClockLead:
 		return fmt.Errorf("the rule was issued at %s, but the time here is %s", entry.IssuedAt.Format(time.RFC3339), now.Format(time.RFC3339))
+	case entry.RetainedUntil.Sub(entry.IssuedAt) > MaxDuration+maxClockLead:
+		return fmt.Errorf("the rule lasts until %s, expected at most %v after its issue", entry.RetainedUntil.Format(time.RFC3339), MaxDuration)
 	case !isTrusted:
 		author, err := s.verify(signed.Message, signed.Proof)
 		if err == nil && author.Role != pki.RoleAdmin && author.Role != pki.RoleServer {
@@ -82,17 +87,56 @@ func (s *store) add(signed signedEntry, isTrusted bool, now time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.entries[entry.ID]
-	if previous == nil && len(s.entries) >= maxEntryCount {
+	switch {
+	case !s.isNeededLocked(added):
+		return nil
+	case previous == nil && len(s.entries) >= maxEntryCount && entry.ID != checkpointID:
 		return errors.New("too many rules and removals have yet to expire")
-	}
-	if added.replaces(previous) {
-		s.entries[entry.ID] = added
-		select {
-		case s.changed <- struct{}{}:
-		default:
+	case added.replaces(previous):
+		if s.entries[entry.ID] = added; entry.ID == checkpointID {
+			maps.DeleteFunc(s.entries, func(_ string, stored *storedEntry) bool { return added.obsoletes(stored) })
 		}
+	default:
+		previous.signed.Proof, previous.hasInvalidProof = signed.Proof, false
+	}
+	select {
+	case s.changed <- struct{}{}:
+	default:
 	}
 	return nil
+}
+
+// isNeeded reports whether entry is newer than the stored one, or is the same and the stored proof is invalid.
+func (s *store) isNeeded(entry *storedEntry) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isNeededLocked(entry)
+}
+
+func (s *store) isNeededLocked(entry *storedEntry) bool {
+	if checkpoint := s.entries[checkpointID]; checkpoint != nil && checkpoint.obsoletes(entry) {
+		return false
+	}
+	previous := s.entries[entry.ID]
+	return entry.replaces(previous) || previous.hasInvalidProof && slices.Equal(entry.signed.Message, previous.signed.Message)
+}
+
+// markInvalidProofs updates hasInvalidProof, and returns the messages of the entries that have it. It verifies one proof for each certificate.
+func (s *store) markInvalidProofs(now time.Time) (messages [][]byte) {
+	entries, isInvalid := s.list(now), map[string]bool{}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		_, certificate := pki.SplitProof(entry.signed.Proof)
+		if _, isVerified := isInvalid[string(certificate)]; !isVerified {
+			_, err := s.verify(entry.signed.Message, entry.signed.Proof)
+			isInvalid[string(certificate)] = err != nil
+		}
+		if entry.hasInvalidProof = isInvalid[string(certificate)]; entry.hasInvalidProof {
+			messages = append(messages, entry.signed.Message)
+		}
+	}
+	return messages
 }
 
 // replaces accepts a nil previous.
@@ -114,6 +158,14 @@ func (s *store) list(now time.Time) []*storedEntry {
 	return slices.SortedFunc(maps.Values(s.entries), func(a, b *storedEntry) int { return cmp.Or(a.IssuedAt.Compare(b.IssuedAt), cmp.Compare(a.ID, b.ID)) })
 }
 
+// listValid is list without the entries that have an invalid proof. Peers compare and exchange only these.
+func (s *store) listValid(now time.Time) []*storedEntry {
+	entries := s.list(now)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(entries, func(entry *storedEntry) bool { return entry.hasInvalidProof })
+}
+
 // digest identifies the content of a store.
 type digest [sha256.Size]byte
 
@@ -125,10 +177,17 @@ func getDigest(entries []*storedEntry) digest {
 	return sha256.Sum256(summary)
 }
 
-// listSigned returns the newest first, so that entries of a revoked author do not hold back later ones.
-func listSigned(entries []*storedEntry) (signed []signedEntry) {
+// listSigned returns the checkpoint, which makes room in a full store, and then the newest first, so that entries of a revoked author do not
+// hold back later ones.
+func (s *store) listSigned(entries []*storedEntry) (signed []signedEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, entry := range slices.Backward(entries) {
-		signed = append(signed, entry.signed)
+		if entry.ID == checkpointID {
+			signed = slices.Insert(signed, 0, entry.signed)
+		} else {
+			signed = append(signed, entry.signed)
+		}
 	}
 	return signed
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,17 +37,34 @@ func (c *Credentials) Sign(message []byte) ([]byte, error) {
 	return slices.Concat([]byte{byte(len(signature))}, signature, keyPair.Leaf.Raw), nil
 }
 
-// VerifySignature returns the identity of the cluster's peer whose Sign has returned proof for message.
-func (c *Credentials) VerifySignature(message, proof []byte) (Identity, error) {
+// SplitProof returns the parts of a result of Sign. Both are empty if proof is truncated.
+func SplitProof(proof []byte) (signature, certificate []byte) {
 	if len(proof) == 0 || len(proof) <= int(proof[0]) {
-		return Identity{}, errSignatureMismatch
+		return nil, nil
 	}
 	end := 1 + int(proof[0])
-	certificate, err := x509.ParseCertificate(proof[end:])
+	return proof[1:end], proof[end:]
+}
+
+// IsOfCluster reports whether the cluster's authority has issued a DER-encoded certificate, which may have expired.
+func (c *Credentials) IsOfCluster(encoded []byte) bool {
+	certificate, err := x509.ParseCertificate(encoded)
+	block, _ := pem.Decode([]byte(c.getBundle().content.CACertificate)) // newBundle has parsed it.
+	authority, authorityErr := x509.ParseCertificate(block.Bytes)
+	return err == nil && authorityErr == nil && certificate.CheckSignatureFrom(authority) == nil
+}
+
+// VerifySignature returns the identity of the cluster's peer whose Sign has returned proof for message.
+func (c *Credentials) VerifySignature(message, proof []byte) (Identity, error) {
+	signature, encoded := SplitProof(proof)
+	if len(encoded) == 0 {
+		return Identity{}, errSignatureMismatch
+	}
+	certificate, err := x509.ParseCertificate(encoded)
 	if err != nil {
 		return Identity{}, err
 	}
-	if key, isECDSA := certificate.PublicKey.(*ecdsa.PublicKey); !isECDSA || !ecdsa.VerifyASN1(key, hashMessage(message), proof[1:end]) {
+	if key, isECDSA := certificate.PublicKey.(*ecdsa.PublicKey); !isECDSA || !ecdsa.VerifyASN1(key, hashMessage(message), signature) {
 		return Identity{}, errSignatureMismatch
 	}
 	return c.getBundle().verify(certificate, time.Now())

@@ -13,3 +13,6 @@ func (p *Peer) VerifySignature(message, proof []byte) (pki.Identity, error) {
 	}
 	return author, p.checkRevocation(author)
 }
+
+// IsOfCluster reports whether the cluster's authority has issued a DER-encoded certificate, which may be expired or revoked.
+func (p *Peer) IsOfCluster(certificate []byte) bool { return p.credentials.IsOfCluster(certificate) }
