@@ -29,6 +29,9 @@ changes nothing. After an interruption, run it again.
 Leave the cells running. A recovered shard accepts no change until each cell has
 dropped its old records, is revoked, or is removed with "cell remove --stopped".
 
+For 5 minutes, a recovered shard answers SERVFAIL to DNS updates. It cannot tell them
+from the copies of earlier ones, because a client's clock may be that far ahead.
+
 A server from "node replace --accept-data-loss" joins the cluster through this
 command, so it must run meanwhile, with the release of the other members. Otherwise,
 or if it exits because the metadata group has regained its quorum, delete its
@@ -39,6 +42,7 @@ and add its ID to --gone. If that ID is not found, replace the original server a
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "perform the recovery")
 	goneTexts := command.Flags().StringSlice("gone", nil, "the `IDS` of servers that will never return, separated by commas")
+	maxClockLead := addMaxClockLeadFlag(command)
 	command.Flags().Bool("cells-stopped", false, "has no effect")
 	_ = command.Flags().MarkDeprecated("cells-stopped", "the cell servers should keep running") // The flag exists.
 	// The question precedes the plan, which could become outdated during the wait for an answer.
@@ -82,6 +86,7 @@ and add its ID to --gone. If that ID is not found, replace the original server a
 		case !*acceptsDataLoss:
 			return errors.New("nothing was changed: if the lost disks cannot return, repeat the command with --accept-data-loss")
 		}
+		plan.MaxClockLead = *maxClockLead
 		return errors.Join(session.Recover(ctx, plan, os.Stdout), plan.Undecided)
 	})
 	return newParentCommand("shard", "Recover shards after a disaster", command, newAcceptLossCommand())

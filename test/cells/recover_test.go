@@ -58,7 +58,7 @@ func TestRecoveryBesideRunningCells(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount, " servers"), func(t *testing.T) {
 			t.Parallel()
 			cluster, name, archive := startAndLoseDisks(t, harness.Options{NodeCount: nodeCount, CellCount: 1}, func(*harness.Cluster) {})
-			require.NotContains(t, cluster.Run("shard", "recover", "--accept-data-loss"), "do not reply")
+			require.NotContains(t, cluster.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s"), "do not reply")
 			requireRestore(t, cluster, name, archive)
 
 			harness.KillAll(cluster.Cells[0]...)
@@ -75,7 +75,7 @@ func TestRecoveredShardsWaitForPausedCells(t *testing.T) {
 		waitForWitnessGroups(t, cluster.Cells[0][0], 3)
 		applyToAll(cluster.ListCellServers(), (*harness.Process).Pause)
 	})
-	require.Contains(t, cluster.Run("shard", "recover", "--accept-data-loss", "--cells-stopped"), "The cells [cell1 cell2] do not reply")
+	require.Contains(t, cluster.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", "--cells-stopped"), "The cells [cell1 cell2] do not reply")
 	require.NotZero(t, cluster.Execute("restore", "--replace", "--timeout", "5s", archive).ExitCode)
 
 	applyToAll(cluster.Cells[0], (*harness.Process).Resume)
@@ -91,7 +91,7 @@ func TestRecoveryAfterTheStopOfOneCellGroup(t *testing.T) {
 	stopped := cluster.Cells[0][:kv.GroupSize]
 	harness.KillAll(stopped...)
 	waitForStatusText(t, cluster, "1 cell changing")
-	cluster.Run("shard", "recover", "--accept-data-loss", "--cells-stopped")
+	cluster.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", "--cells-stopped")
 	applyToAll(stopped, restart)
 	requireRestore(t, cluster, name, archive)
 }

@@ -36,7 +36,7 @@ func recoverAllShards(t *testing.T, cluster *harness.Cluster) string {
 		return nil
 	})
 	expectEqual(t, "RCODE before the recovery", cluster.Gateways[0].Query("www.example.", dns.TypeA).Rcode, dns.RcodeServerFailure)
-	report := cluster.Run("shard", "recover", "--accept-data-loss")
+	report := cluster.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s")
 	cluster.Run("shard", "accept-loss", "--all")
 	cluster.WaitUntilHealthy()
 	return report

@@ -121,7 +121,7 @@ func (s *scenario) recoverShards(isLagging bool) {
 		s.loseDisks(emptiedDisk, images, s.Domains(order[:2]...)...)
 		s.loseDisks(olderDisk, images, s.Domains(order[2])...)
 		s.restoreAll()
-		command := []string{"shard", "recover", "--accept-data-loss"}
+		command := []string{"shard", "recover", "--accept-data-loss", "--max-clock-lead=0s"}
 		if len(s.Cells) > 0 {
 			s.kill(s.ListCellServers()...)
 			command = append(command, "--cells-stopped")

@@ -19,7 +19,7 @@ func (c *zoneCluster) loseAllNames() {
 		node.Restart()
 		waitForMetric(c.t, node, "stripedns_disk_stale_total", isPositive)
 	}
-	c.Run("shard", "recover", "--accept-data-loss")
+	c.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s")
 	c.waitForStatusText("not healthy: 1 zone damaged\n")
 }
 

@@ -273,7 +273,7 @@ func TestDisasterRunbook(t *testing.T) {
 				node.Restart()
 			}
 			d.Gateways[0].Restart()
-			d.runInterrupted(500*time.Millisecond, "shard", "recover", "--accept-data-loss")
+			d.runInterrupted(500*time.Millisecond, "shard", "recover", "--accept-data-loss", "--max-clock-lead=0s")
 			d.repairZones()
 			d.WaitUntilHealthy()
 		})
@@ -287,7 +287,7 @@ func TestRecoveryWithoutTheLostServers(t *testing.T) {
 			d.killDuringUpdates()
 			d.Gateways[0].Restart()
 			gone := fmt.Sprintf("%d,%d,%d", d.lost[0].ID, d.lost[1].ID, d.lost[2].ID)
-			d.runInterrupted(500*time.Millisecond, "shard", "recover", "--accept-data-loss", "--gone", gone)
+			d.runInterrupted(500*time.Millisecond, "shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", "--gone", gone)
 			d.repairZones()
 			if losesMetadata {
 				return // Its members are the signers, and their removal needs new ones.

@@ -123,7 +123,7 @@ func TestRecoveryAfterThreeLostDisks(t *testing.T) {
 		t.Fatalf("recovery ran without --accept-data-loss: %s", result.Stdout)
 	}
 	for shard := range shardCount + 1 {
-		c.Run("shard", "recover", "--accept-data-loss", strconv.Itoa(shard))
+		c.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", strconv.Itoa(shard))
 	}
 	c.Run("shard", "accept-loss", "--all")
 	c.WaitUntilHealthy()

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"hash"
 	"strings"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -22,6 +23,8 @@ const (
 	// MaxFudgeSeconds is the largest clock difference that is accepted, whatever the message allows.
 	// It bounds how long a server must remember a message to detect its replay.
 	MaxFudgeSeconds = 300
+	// MaxClockLead is the most by which the signing time of an accepted message is ahead of the server's clock.
+	MaxClockLead = MaxFudgeSeconds * time.Second
 	// minMACSize is the shortest truncated MAC that RFC 8945, section 5.2.2.1 allows.
 	minMACSize = 10
 	timeSize   = 6

@@ -81,6 +81,9 @@ type Group struct {
 	CatalogVersion kv.CatalogVersion
 	// Cells lists the generations that may answer from the former log; see shard.Host.Restart.
 	Cells cellfeed.State
+	// MaxMessageLifetime is the most by which the expiry of a message can have exceeded the time of its write. The restarted
+	// shard refuses every message that may precede the freeze, unless this is 0.
+	MaxMessageLifetime time.Duration
 	// ExtraItem, unless nil, is stored in the restarted shard beside the recovered records.
 	ExtraItem *kv.Item
 	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log. Its reader returns the values
@@ -300,7 +303,7 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		return report, err
 	}
 	restart := storagerpc.RestartRequest{Shard: g.Shard, Recovery: id, CatalogVersion: g.CatalogVersion, Membership: shard.Membership{Epoch: g.Epoch + 1}}
-	restart.Cells = g.Cells
+	restart.Cells, restart.ReceiptFloor = g.Cells, g.computeReceiptFloor(&states)
 	newest := 0
 	for slot, state := range states {
 		if state.Applied > states[newest].Applied {
@@ -329,6 +332,21 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		}
 	}
 	return report, g.restartReplicas(ctx, restart)
+}
+
+// computeReceiptFloor takes the median of the members' clocks, so that two wrong ones neither admit a copy nor prolong the refusal.
+func (g *Group) computeReceiptFloor(states *[kv.GroupSize]shard.FrozenState) int64 {
+	var times []int64
+	for _, state := range states {
+		if state.FrozenAt != 0 {
+			times = append(times, state.FrozenAt)
+		}
+	}
+	if len(times) == 0 || g.MaxMessageLifetime == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2] + int64(g.MaxMessageLifetime/time.Second)
 }
 
 // restartReplicas takes the substitutes last. A run that was overtaken thus fails before it restarts any, and

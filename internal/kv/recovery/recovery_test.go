@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,5 +176,20 @@ func TestCatalogRecoveryAppliesTheNewestLog(t *testing.T) {
 		})
 		group.Shard = test.shard
 		require.Equal(t, test.expected, testutil.RequireValue(group.Assess(t.Context())).logSource, name)
+	}
+}
+
+func TestReceiptFloorIgnoresTwoWrongClocks(t *testing.T) {
+	for times, expected := range map[[kv.GroupSize]int64]int64{
+		{9000, 1000, 9000, 1001, 1000}: 1601,
+		{5, 1000, 5, 1001, 1000}:       1600,
+		{0, 0, 0, 0, 1000}:             1600,
+		{}:                             0,
+	} {
+		var states [kv.GroupSize]shard.FrozenState
+		for slot := range states {
+			states[slot].FrozenAt = times[slot]
+		}
+		require.Equal(t, expected, (&Group{MaxMessageLifetime: 10 * time.Minute}).computeReceiptFloor(&states), "%v", times)
 	}
 }

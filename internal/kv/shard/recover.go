@@ -23,6 +23,8 @@ type FrozenState struct {
 	HighestIndex   kv.Index
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
+	// FrozenAt is the server's Unix second. It is 0 from a build that lacks kv.Format5.
+	FrozenAt int64
 }
 
 // RecoveryID identifies one run of a recovery. It is 0 for those of the release of kv.Format2.
@@ -72,7 +74,7 @@ func (h *Host) freezeReplica(shard kv.ShardID, recovery RecoveryID) (FrozenState
 	h.commitDurably()
 	return FrozenState{
 		Applied: r.store.RetiredAt, HighestIndex: highestIndex, Epoch: r.store.Membership.Epoch,
-		CatalogVersion: max(r.store.CatalogVersion, h.state.CatalogFloor),
+		CatalogVersion: max(r.store.CatalogVersion, h.state.CatalogFloor), FrozenAt: h.options.GetWallTime().Unix(),
 	}, h.err
 }
 
@@ -166,7 +168,10 @@ func (h *Host) AdoptServed(shard kv.ShardID, group kv.Group) error {
 // Restart makes a frozen replica a member of a new Raft group. Its records must equal those of the
 // other members, and the version of membership must be above all of theirs. cells lists every generation that may answer from
 // the former log, which the catalog has retired at its version. They start as active, so no write commits before their deactivation.
-func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Membership, catalogVersion kv.CatalogVersion, cells cellfeed.State) error {
+// The new group refuses every message that expires up to receiptFloor, because the lost disks may have had its only receipt.
+func (h *Host) Restart(
+	shard kv.ShardID, recovery RecoveryID, membership Membership, catalogVersion kv.CatalogVersion, cells cellfeed.State, receiptFloor int64,
+) error {
 	r, err := h.findFrozenBy(shard, recovery)
 	if err != nil {
 		return err
@@ -184,6 +189,7 @@ func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Members
 		r.store.Cells = cellfeed.State{CatalogVersion: max(catalogVersion, cells.CatalogVersion), Groups: cells.Groups}
 	}
 	r.store.markDamaged(catalogVersion)
+	r.store.receipts.raiseFloor(receiptFloor)
 	r.store.resetLog(r.store.LogStart, r.store.LogStartTerm)
 	r.store.requests.reset(r.store.LogStart)
 	r.store.saveDurably()

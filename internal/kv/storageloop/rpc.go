@@ -57,7 +57,7 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		return host.WriteFrozen(request.Shard, request.Recovery, request.Records)
 	})
 	handleCommand(r, peer, storagerpc.Restart, func(host *shard.Host, request storagerpc.RestartRequest) error {
-		return host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion, request.Cells)
+		return host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion, request.Cells, request.ReceiptFloor)
 	})
 }
 

@@ -123,6 +123,7 @@ type RestartRequest struct {
 	Recovery       shard.RecoveryID
 	Membership     shard.Membership
 	CatalogVersion kv.CatalogVersion
-	// Cells is ignored by a build that lacks kv.Format5.
-	Cells cellfeed.State
+	// Cells and ReceiptFloor are ignored by a build that lacks kv.Format5.
+	Cells        cellfeed.State
+	ReceiptFloor int64
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/shard"
@@ -44,7 +45,9 @@ const (
 type RecoveryPlan struct {
 	// Undecided names the selected shards that neither serve nor can be recovered. It is nil if there are none.
 	Undecided error
-	groups    []*recovery.Group
+	// MaxClockLead is the most by which the clock of a DNS client can have been ahead. PlanRecovery sets tsig.MaxClockLead.
+	MaxClockLead time.Duration
+	groups       []*recovery.Group
 	// needsReseed says that the catalog log restarts from the newest copy that a server has cached.
 	needsReseed bool
 	// leavesShards says that a shard without a quorum is not in groups.
@@ -80,7 +83,7 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.
 		return RecoveryPlan{}, errors.Join(plan.Undecided, fmt.Errorf("servers %v were created without the metadata group, and only a recovery "+
 			"of shard 0 adds them, but that shard is not selected or not lost: select it, or stop these servers", listServerIDs(deferredServers)))
 	}
-	plan.gone = gone
+	plan.gone, plan.MaxClockLead = gone, tsig.MaxClockLead
 	// An earlier recovery may have been interrupted.
 	plan.needsReseed = plan.needsReseed || s.Catalog.NeedsReseed(ctx)
 	if plan.needsReseed {
@@ -219,6 +222,9 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		if slices.Contains(group.IsSubstitute[:], true) {
 			confirmPlanAfterFreeze(group, getStatus)
 		}
+		if group.Shard != kv.CatalogShard {
+			group.MaxMessageLifetime = plan.MaxClockLead + tsig.MaxFudgeSeconds*time.Second
+		}
 		report, err := group.Recover(ctx)
 		if err != nil {
 			return err
@@ -242,6 +248,9 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 	}
 	if hasDamage {
 		fmt.Fprintln(output, damageAdvice)
+		if plan.MaxClockLead > 0 {
+			fmt.Fprintf(output, "For %s, the recovered shards refuse DNS updates, which may be copies of those that they had applied.\n", plan.MaxClockLead)
+		}
 	}
 	if silentCells := s.listSilentCells(ctx, plan); len(silentCells) > 0 {
 		fmt.Fprintf(output, silentCellAdvice, silentCells)
@@ -260,8 +269,8 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		defer cancel()
 		// After a failure the sequencer does this itself, once it finds that a journal is lost.
 		_ = s.Zones.GetLog().DiscardHistories(ctx)
-		// The shards have lost receipts, also of zones that are deleted and so not damaged. The repair of a damaged zone repeats this.
-		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
+		// This refuses a copy before it takes locks. Only a member whose build lacks kv.Format5, and so ignores the receipt floor, relies on it.
+		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil && s.Catalog.GetState().GetFormat() < kv.Format5 {
 			fmt.Fprintf(output, "warning: create no zone for 10 minutes, because it could apply the copy of an earlier update: %v\n", err)
 		}
 	}

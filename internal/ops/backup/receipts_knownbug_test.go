@@ -27,19 +27,6 @@ func TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterARestore(t *testing.T
 	}
 }
 
-// The message has no receipt, like one whose receipt was in a recovered shard, and its client's clock is ahead.
-func TestKnownBugN309CopyIsAppliedAfterTheRecoveryOfAShard(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		path, _ := c.writeBackup()
-		time.Sleep(time.Hour)
-		signedAt := time.Now().Add(time.Minute)
-		c.damageZone()
-		require.NoError(t, c.restoreBackup(path, RestoreOptions{Repair: true}))
-		c.sendSigned(10, signedAt)
-		require.NotContains(t, c.exportZone(apex), "192.0.2.10", "N309: the copy was applied again")
-	})
-}
-
 func TestKnownBugN310StandbyClusterDoesNotFollowAnUpgradedSource(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, source *testCluster) {
 		source.Sign("test.", dnssec.NSEC)

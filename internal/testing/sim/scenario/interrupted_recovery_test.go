@@ -91,7 +91,7 @@ func newRecoveryFixture(t *testing.T) *recoveryFixture {
 			return struct{}{}, host.WriteFrozen(request.Shard, request.Recovery, request.Records)
 		})
 		serveCall(f, peer, id, storagerpc.Restart, func(host *shard.Host, request storagerpc.RestartRequest) (struct{}, error) {
-			return struct{}{}, host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion, request.Cells)
+			return struct{}{}, host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion, request.Cells, request.ReceiptFloor)
 		})
 		serveCall(f, peer, id, storagerpc.ConfirmRecovered, (*shard.Host).ConfirmRecovered)
 		serveCall(f, peer, id, storagerpc.Thaw, func(host *shard.Host, request storagerpc.AdoptRequest) (struct{}, error) {

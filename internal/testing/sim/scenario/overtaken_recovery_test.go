@@ -139,7 +139,7 @@ func TestRestartedReplicaOfAnAbandonedRecoveryAcceptsAMove(t *testing.T) {
 	var freezeErr, restartErr, adoptErr error
 	substitute.Call(func(host *shard.Host) {
 		_, freezeErr = host.Freeze(dataShard)
-		restartErr = host.Restart(dataShard, 0, membership, 0, cellfeed.State{})
+		restartErr = host.Restart(dataShard, 0, membership, 0, cellfeed.State{}, 0)
 		adoptErr = host.AdoptServed(dataShard, firstGroup)
 	})
 	c.await("the move", func() bool { return getStatus(substitute).Serving })

@@ -35,6 +35,6 @@ func (w *World) RecoverShard(id kv.ShardID) {
 	for slot := range membership.Voters {
 		membership.Voters[slot].ID = shard.RaftID(w.Random.Uint64()>>2 | 1<<62)
 	}
-	callVoters(func(host *shard.Host) error { return host.Restart(id, 0, membership, version, cells) })
+	callVoters(func(host *shard.Host) error { return host.Restart(id, 0, membership, version, cells, 0) })
 	w.recordHomeGroup(id, membership.GetGroup())
 }
