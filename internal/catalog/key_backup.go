@@ -62,6 +62,9 @@ func (s *State) FindDeletedEntry(name Name) *Zone {
 // updateDeletedEntries records a change from previous to next, either of which may be nil. A zone that takes the name without
 // private keys may be a placeholder until the restore. It leaves the entry, and its deletion replaces at most the settings.
 func (s *State) updateDeletedEntries(name Name, previous, next *Zone) {
+	if next == nil && previous != nil {
+		s.recordDeletedSerial(previous)
+	}
 	if next != nil && next.Signing == nil ||
 		next == nil && (previous == nil || previous.Signing == nil && previous.Settings == nil) {
 		return

@@ -79,6 +79,8 @@ type State struct {
 	AcceptedLosses map[kv.ZoneID]kv.CatalogVersion
 	// DeletedEntries lists the latest deleted zones, so that a restore continues with their keys and settings.
 	DeletedEntries []Zone `cbor:",omitempty"`
+	// DeletedSerials lists what the catalog knew of the serials of the latest deleted zones. It needs kv.Format5.
+	DeletedSerials []*Zone `cbor:",omitempty"`
 	// TrustsGateways gives the gateways every TSIG key whose scope does not say otherwise.
 	TrustsGateways bool     `cbor:",omitempty"`
 	Receipts       Receipts `cbor:",omitzero"`

@@ -104,12 +104,20 @@ func (z *zoneRestoration) checkPresentZone(ctx context.Context) (deletedSOA *zon
 	if err != nil {
 		return nil, err
 	}
+	fixedSOA, estimatedSOA, err := z.estimateLostDeletions(ctx, deletions)
+	if err != nil {
+		return nil, err
+	}
 	var lastSigned changelog.LastState
 	for _, deletion := range deletions {
 		if deletedSOA = zoneio.SelectNewerSOA(deletedSOA, &deletion.SOA); deletion.IsSigned {
 			lastSigned = deletion
 		}
 	}
+	deletedSOA = zoneio.SelectNewerSOA(deletedSOA, fixedSOA)
+	// An estimate raises the serial, but must not refuse a zone that is signed elsewhere.
+	lastSOA := deletedSOA
+	deletedSOA = zoneio.SelectNewerSOA(deletedSOA, estimatedSOA)
 	isServedSigned := z.isServed() && z.present.Layout.Chain != nil
 	isSignedHere := z.entry.DNSSEC != nil || z.present != nil && z.present.Signing != nil ||
 		!isServedSigned && z.deleted != nil && z.deleted.Signing != nil
@@ -119,13 +127,12 @@ func (z *zoneRestoration) checkPresentZone(ctx context.Context) (deletedSOA *zon
 	case z.keepsIntactShards() || isServedSigned && z.present.Signing != nil || !isSignedHere && !z.saved.isSigned || isSignedHere && z.options.WithKeys:
 		return deletedSOA, nil
 	}
-	lastSOA := deletedSOA
 	if isServedSigned || z.isServed() && !isSignedHere {
 		served, err := z.cluster.ReadLastState(ctx, z.present)
 		if err != nil {
 			return deletedSOA, z.refuseReversion(fmt.Errorf("its serial and its KSK cannot be compared: %w", err))
 		}
-		if lastSOA = zoneio.SelectNewerSOA(&served.SOA, deletedSOA); isServedSigned {
+		if lastSOA = zoneio.SelectNewerSOA(&served.SOA, lastSOA); isServedSigned {
 			lastSigned, lastSOA = served, &served.SOA
 		}
 	}
@@ -148,6 +155,31 @@ func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.L
 		return isOwnBackup && (precedesBackup || deletion.ID != 0 && deletion.ID < z.entry.ID)
 	}
 	return slices.DeleteFunc(deletions, isEarlier), err
+}
+
+// estimateLostDeletions returns the newest SOA records of the zones that were deleted since the backup and are not in recorded:
+// the exact one among those that were signed elsewhere, and an upper bound for the others. Each may be nil.
+func (z *zoneRestoration) estimateLostDeletions(ctx context.Context, recorded []changelog.LastState) (fixed, estimated *zone.SOA, _ error) {
+	state := z.cluster.Catalog.GetState()
+	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
+	for _, deleted := range state.DeletedSerials {
+		isRecorded := func(deletion changelog.LastState) bool { return deletion.ID == deleted.ID }
+		if z.isDamaged || deleted.Name != z.Name || isOwnBackup && deleted.ID < z.entry.ID || slices.ContainsFunc(recorded, isRecorded) {
+			continue
+		}
+		entry := *deleted
+		entry.ImportedAt = catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) // The archive has every earlier increment.
+		soa, err := z.cluster.GetLog().EstimateSOA(ctx, &entry, false)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case entry.HasStaticSignatures():
+			fixed = zoneio.SelectNewerSOA(fixed, soa)
+		default:
+			estimated = zoneio.SelectNewerSOA(estimated, soa)
+		}
+	}
+	return fixed, estimated, nil
 }
 
 // refuseReversion turns cause, which concerns a zone that is signed elsewhere, into a note if RestoreOptions.WithKeys is set.
