@@ -14,7 +14,7 @@ import (
 // in one shard, so one log entry can change both. In return, anyone can compute names that one group answers. See journal/colocation.md.
 
 const (
-	// maxColocatedZones bounds the search that each key takes. It includes the staged copies, but not the retired ones.
+	// maxColocatedZones bounds the search that each key takes. From kv.Format5 on, a zone and its staged copies count once.
 	maxColocatedZones = 32
 	// With fewer than minColocatedRootsPerShard, over a sixteenth of the chain's changes span two shards, and so take locks anyway.
 	// A zone with fewer than minColocatedRoots has too few changes to be worth the exposure.
@@ -27,22 +27,33 @@ const (
 func (s *State) ShouldColocate(id kv.ZoneID, choice zonekeys.Colocation, chain *nsec.Chain) bool {
 	isSuitable := int(chain.RootCount) >= max(minColocatedRootsPerShard*s.ShardCount, minColocatedRoots) &&
 		(len(s.Cells) > 0 || len(s.Servers) <= maxColocatedServers)
-	return (choice == zonekeys.ColocationAlways || choice == zonekeys.ColocationAutomatic && isSuitable) && s.checkColocation(id) == nil
+	return (choice == zonekeys.ColocationAlways || choice == zonekeys.ColocationAutomatic && isSuitable) && s.checkColocation(id, s.findLiveName(id)) == nil
 }
 
-// CheckColocation returns the reason why the next import cannot be colocated, or nil.
-func (s *State) CheckColocation() error {
+// CheckColocation returns the reason why the next import of name cannot be colocated, or nil.
+func (s *State) CheckColocation(name Name) error {
 	next := *s
 	next.Version++
 	next.maybeEndNarrowZones()
-	return next.checkColocation(kv.ZoneID(next.Version))
+	return next.checkColocation(kv.ZoneID(next.Version), name)
 }
 
-func (s *State) checkColocation(id kv.ZoneID) error {
-	liveCount := 0
+// findLiveName returns the name of the served or staged zone id, or an empty one.
+func (s *State) findLiveName(id kv.ZoneID) Name {
+	if served := s.FindZoneByID(id); served != nil {
+		return served.Name
+	}
+	if index := s.findStaging(id); index >= 0 {
+		return s.Stagings[index].Name
+	}
+	return ""
+}
+
+func (s *State) checkColocation(id kv.ZoneID, name Name) error {
+	liveCount, isCounted := 0, map[Name]bool{name: true}
 	for _, colocated := range s.ColocatedZones {
-		if !s.IsZoneDead(colocated.ID) {
-			liveCount++
+		if other := s.findLiveName(colocated.ID); !s.IsZoneDead(colocated.ID) && (s.GetFormat() < kv.Format5 || !isCounted[other]) {
+			liveCount, isCounted[other] = liveCount+1, true
 		}
 	}
 	switch {
@@ -91,7 +102,7 @@ func (c *colocateZone) apply(state *State) error {
 	case state.IsColocatedZone(c.Zone.ID):
 		return errUnchanged
 	}
-	if err := state.checkColocation(c.Zone.ID); err != nil {
+	if err := state.checkColocation(c.Zone.ID, state.findLiveName(c.Zone.ID)); err != nil {
 		return err
 	}
 	state.ColocatedZones = slices.DeleteFunc(slices.Clone(state.ColocatedZones), func(other ColocatedZone) bool {

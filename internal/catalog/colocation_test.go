@@ -34,5 +34,5 @@ func TestChoiceOfColocation(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, test.state.ShouldColocate(id, test.choice, &nsec.Chain{RootCount: test.rootCount}), name)
 	}
-	require.ErrorContains(t, full.CheckColocation(), "already has 32 colocated zones")
+	require.ErrorContains(t, full.CheckColocation("\x04test\x00"), "already has 32 colocated zones")
 }

@@ -363,7 +363,8 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 			}
 		}
 		if content.Layout.HasOwningLeaves && j.Catalog.GetState().ShouldColocate(j.staged.ID, j.signing.Keys.Policy.Colocation, content.Layout.Chain) {
-			if err := j.staged.Colocate(ctx, content.Layout.Chain); err != nil {
+			// ErrInvalid means that another import has reached the limit meanwhile, which ShouldColocate would not treat as an error.
+			if err := j.staged.Colocate(ctx, content.Layout.Chain); err != nil && !errors.Is(err, catalog.ErrInvalid) {
 				return hideOutcome("colocate the zone", err)
 			}
 		}

@@ -68,7 +68,7 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 		}
 	}
 	options.Policy.IsOptOut = options.Denial == dnssec.NSEC3OptOut
-	if err := m.checkColocation(options.Policy.Colocation, options.Denial.NewChain()); err != nil {
+	if err := m.checkColocation(name, options.Policy.Colocation, options.Denial.NewChain()); err != nil {
 		return nil, err
 	}
 	signing, err := m.makeFirstKeys(ctx, apex, records, options)
@@ -107,13 +107,13 @@ func (m *Manager) Rebuild(
 				signing.Policy.IsOptOut, chain = denial == dnssec.NSEC3OptOut, denial.NewChain()
 			}
 			signing.Policy.Colocation = cmp.Or(colocation, signing.Policy.Colocation)
-			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: zonekeys.KeyOrigin{IsCommand: true}}, m.checkColocation(colocation, chain)
+			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: zonekeys.KeyOrigin{IsCommand: true}}, m.checkColocation(name, colocation, chain)
 		}
 	}
 	return m.Zones.Rebuild(ctx, []byte(name), options)
 }
 
-func (m *Manager) checkColocation(choice zonekeys.Colocation, chain *nsec.Chain) error {
+func (m *Manager) checkColocation(name catalog.Name, choice zonekeys.Colocation, chain *nsec.Chain) error {
 	switch state := m.Zones.Catalog.GetState(); {
 	case choice != zonekeys.ColocationAutomatic && state.GetFormat() < kv.Format4:
 		return fmt.Errorf("--colocate: %w", kv.ErrUpgradeRequired)
@@ -122,7 +122,7 @@ func (m *Manager) checkColocation(choice zonekeys.Colocation, chain *nsec.Chain)
 	case !chain.IsHashed:
 		return fmt.Errorf("only a zone with NSEC3 can be colocated: choose another --denial: %w", catalog.ErrInvalid)
 	default:
-		return state.CheckColocation()
+		return state.CheckColocation(name)
 	}
 }
 
