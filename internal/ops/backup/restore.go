@@ -231,8 +231,10 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 	}
 	r.checkedState = state
 	r.credentials = slices.DeleteFunc(r.credentials, func(credential access.Credential) bool { return r.isSkipped(state, &credential) })
+	// The version says nothing, because a cluster with cells changes its catalog by itself.
+	isNewCluster := state.CredentialVersion == 0 && state.CountZones() == 0 && !r.isOwnBackup()
 	for _, credential := range r.credentials {
-		if !r.options.WithCredentials && state.Version > catalog.GenesisVersion {
+		if !r.options.WithCredentials && !isNewCluster {
 			return fmt.Errorf("%s %s %w", credential.Kind, credential.Name, ErrCredentialsDiffer)
 		}
 		if !r.options.Replace && state.FindCredential(credential.Kind, credential.Name) != nil {
@@ -240,6 +242,10 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *restoration) isOwnBackup() bool {
+	return r.contents.ClusterID == string(r.cluster.Catalog.GetState().HashSecret.GetClusterID())
 }
 
 // selectRepairs marks the damaged zones, and drops those that RestoreOptions.Repair leaves alone. The repetition of
@@ -331,7 +337,6 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
 	signedAt := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)
-	isOwnBackup := r.contents.ClusterID == string(zones.GetState().HashSecret.GetClusterID())
 	if !r.contents.hasReceiptExpiry() {
 		// The archive does not say how far ahead a client was. RefuseOlderSignatures
 		// caps signedAt at the present time, because a later limit would fail every new update (N87).
@@ -346,7 +351,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	if err := zones.RefuseOlderSignatures(ctx, signedAt); err != nil {
 		return err
 	}
-	if hasReceipts := isOwnBackup && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts {
+	if hasReceipts := r.isOwnBackup() && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts {
 		return nil
 	}
 	return zones.RefuseEarlierExpiries(ctx, expiry)

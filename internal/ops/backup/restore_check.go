@@ -144,15 +144,13 @@ func (z *zoneRestoration) checkPresentZone(ctx context.Context) (deletedSOA *zon
 
 // readLaterDeletions omits the zones that were deleted before the saved one was imported. A repair needs none.
 func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.LastState, error) {
-	state := z.cluster.Catalog.GetState()
 	if z.isDamaged {
 		return nil, nil
 	}
 	deletions, err := z.cluster.GetLog().ReadDeletions(ctx, z.Name)
-	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
 	isEarlier := func(deletion changelog.LastState) bool {
 		precedesBackup := (deletion.ID == 0 || deletion.HasEstimatedID) && z.contents.followsConversion()
-		return isOwnBackup && (precedesBackup || deletion.ID != 0 && deletion.ID < z.entry.ID)
+		return z.isOwnBackup() && (precedesBackup || deletion.ID != 0 && deletion.ID < z.entry.ID)
 	}
 	return slices.DeleteFunc(deletions, isEarlier), err
 }
@@ -160,11 +158,9 @@ func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.L
 // estimateLostDeletions returns the newest SOA records of the zones that were deleted since the backup and are not in recorded:
 // the exact one among those that were signed elsewhere, and an upper bound for the others. Each may be nil.
 func (z *zoneRestoration) estimateLostDeletions(ctx context.Context, recorded []changelog.LastState) (fixed, estimated *zone.SOA, _ error) {
-	state := z.cluster.Catalog.GetState()
-	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
-	for _, deleted := range state.DeletedSerials {
+	for _, deleted := range z.cluster.Catalog.GetState().DeletedSerials {
 		isRecorded := func(deletion changelog.LastState) bool { return deletion.ID == deleted.ID }
-		if z.isDamaged || deleted.Name != z.Name || isOwnBackup && deleted.ID < z.entry.ID || slices.ContainsFunc(recorded, isRecorded) {
+		if z.isDamaged || deleted.Name != z.Name || z.isOwnBackup() && deleted.ID < z.entry.ID || slices.ContainsFunc(recorded, isRecorded) {
 			continue
 		}
 		entry := *deleted
