@@ -42,11 +42,15 @@ func newClusterUpgradeCommand() *cobra.Command {
 
 Until then the cluster writes only the old format, so that each process can
 return to the old build, and features that need the new format are refused.
-Afterwards the old build can no longer join the cluster or open its disks.`,
+Afterwards the old build can no longer join the cluster or open its disks.
+
+Format 1 has no record of the DNS updates that it applied. Only after an upgrade
+from it, they get SERVFAIL for --max-clock-lead, so that no copy applies twice.`,
 		Example: "  stripedns cluster upgrade --cluster cluster.json",
 		Args:    cobra.NoArgs,
 	}
 	isCheck := command.Flags().Bool("check", false, "only check that every process supports the new format")
+	maxClockLead := addMaxClockLeadFlag(command)
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
 		if *isCheck {
@@ -59,6 +63,6 @@ Afterwards the old build can no longer join the cluster or open its disks.`,
 		if err != nil || *isCheck {
 			return printOnSuccess(err, "the cluster has format %d, and can have format %d", format, kv.LatestFormat)
 		}
-		return printOnSuccess(session.Upgrade(ctx), "the cluster has format %d", kv.LatestFormat)
+		return printOnSuccess(session.Upgrade(ctx, *maxClockLead), "the cluster has format %d", kv.LatestFormat)
 	})
 }

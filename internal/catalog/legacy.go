@@ -37,11 +37,11 @@ func (l *commandLog) ConfirmConverted(ctx context.Context) error {
 }
 
 // CompleteConversion follows RaiseFormat. It refuses the copies of the updates that have no receipt.
-func (o *fleetOperations) CompleteConversion(ctx context.Context) error {
+func (o *fleetOperations) CompleteConversion(ctx context.Context, clockLead time.Duration) error {
 	if !o.GetState().Receipts.NeedsSigningTime {
 		return nil
 	}
-	return o.RefuseOlderSignatures(ctx, time.Time{})
+	return o.RefuseEarlierMessages(ctx, time.Time{}, clockLead)
 }
 
 // isAllowedBeforeConversion lists what a read-only cluster needs to finish its pending changes, to take a backup, to

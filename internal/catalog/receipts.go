@@ -52,6 +52,12 @@ func (r *Receipts) IsComplete(signedAt, expiry int64) bool {
 	return signedAt >= r.MinSigningTime && expiry > r.ExpiryFloor
 }
 
+// HasCompleteReceipts is Receipts.IsComplete, but false until CompleteConversion. Below kv.Format5, NeedsSigningTime
+// may be left from an earlier release, which accepted updates regardless.
+func (s *State) HasCompleteReceipts(signedAt, expiry int64) bool {
+	return s.Receipts.IsComplete(signedAt, expiry) && (!s.Receipts.NeedsSigningTime || s.GetFormat() < kv.Format5)
+}
+
 // ListRetiredIDs returns the former IDs of the zone name under which a message with this expiry may have been applied.
 func (r *Receipts) ListRetiredIDs(name Name, expiry int64) (ids []kv.ZoneID) {
 	for _, retired := range slices.Backward(r.RetiredZones) {
@@ -86,6 +92,12 @@ func (s *State) retireAbsence(name Name, now UnixMilli) {
 // RefuseOlderSignatures makes every front end answer SERVFAIL to the updates that were signed up to
 // signedAt, or up to now if that is earlier or signedAt is zero. It first waits until their first copies have arrived.
 func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt time.Time) error {
+	return o.RefuseEarlierMessages(ctx, signedAt, 0)
+}
+
+// RefuseEarlierMessages is RefuseOlderSignatures for clients whose clocks may be up to clockLead ahead. It also refuses
+// the new updates of other clients until clockLead after signedAt.
+func (o *fleetOperations) RefuseEarlierMessages(ctx context.Context, signedAt time.Time, clockLead time.Duration) error {
 	// A wrong clock in this process must not block updates, so the time is the median of the shards' leaders.
 	results, err := o.writeEveryShard(ctx, kv.Write{Kind: kv.WritePublish, CatalogVersion: GenesisVersion})
 	if err != nil {
@@ -96,7 +108,8 @@ func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt ti
 	if signedAt.IsZero() || signedAt.After(now) {
 		signedAt = now
 	}
-	if err := o.store.Sleep(ctx, max(signedAt.Add(firstCopyDelay).Sub(now), 0)); err != nil {
+	signedAt = signedAt.Add(clockLead)
+	if err := o.store.Sleep(ctx, min(max(signedAt.Add(firstCopyDelay).Sub(now), 0), firstCopyDelay)); err != nil {
 		return err
 	}
 	_, err = o.submitAndPublish(ctx, &raiseSigningTime{MinSigningTime: signedAt.Unix() + 1})

@@ -254,7 +254,7 @@ func TestUpgradeFromFormat1DuringFaults(t *testing.T) {
 		s.recorder.AllowReadOnly(func() {
 			s.restartFrom(harness.Binary(s.t), s.Processes()...)
 			s.WaitUntilHealthy()
-			s.runUntilSuccess("cluster", "upgrade")
+			s.runUntilSuccess("cluster", "upgrade", "--max-clock-lead=0s")
 		})
 		defer s.moveAliases()()
 		s.followSerials(nil, func(*history.Serials) { s.injectRandomFaults(s.scaleRounds(4), s.copyMachines()) })

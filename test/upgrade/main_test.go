@@ -75,11 +75,16 @@ func restartAll(t *testing.T, cluster *harness.Cluster) {
 // moment at which the cluster is healthy.
 func upgradeCluster(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
+	upgradeClusterWith(t, cluster, "--max-clock-lead=0s")
+}
+
+func upgradeClusterWith(t *testing.T, cluster *harness.Cluster, flags ...string) {
+	t.Helper()
 	harness.WaitUntil(t, "every process has reported its build", func() error {
 		if result := cluster.Execute("cluster", "upgrade", "--check"); result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
 	})
-	cluster.Run("cluster", "upgrade")
+	cluster.Run(append([]string{"cluster", "upgrade"}, flags...)...)
 }

@@ -71,7 +71,7 @@ func (e *execution) appendPossibleHomes(keys []kv.Key, state *catalog.State, id 
 // checkReceipts looks for the request's receipt in the shards of keys, and in those of the zone's former imports.
 func (e *execution) checkReceipts(ctx context.Context, state *catalog.State, keys []kv.Key) error {
 	idempotencyKey := e.request.IdempotencyKey
-	if !state.Receipts.IsComplete(e.request.SignedAt, idempotencyKey.Expiry) {
+	if !state.HasCompleteReceipts(e.request.SignedAt, idempotencyKey.Expiry) {
 		return errNoReceipts
 	}
 	for _, id := range state.Receipts.ListRetiredIDs(catalog.Name(e.request.Update.Zone), idempotencyKey.Expiry) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
@@ -52,12 +53,12 @@ func listUpgradeObstacles(status *clusterstatus.Status) (obstacles []string) {
 }
 
 // Upgrade raises the cluster's format to kv.LatestFormat, after CheckUpgrade has succeeded. Repeating
-// it completes an interrupted upgrade.
-func (s *Session) Upgrade(ctx context.Context) error {
+// it completes an interrupted upgrade. From kv.Format1, it refuses the DNS updates for maxClockLead.
+func (s *Session) Upgrade(ctx context.Context, maxClockLead time.Duration) error {
 	if err := s.Catalog.RaiseFormat(ctx, kv.LatestFormat); err != nil {
 		return err
 	}
-	if err := s.Catalog.CompleteConversion(ctx); err != nil {
+	if err := s.Catalog.CompleteConversion(ctx, maxClockLead); err != nil {
 		return err
 	}
 	s.recordCertificateExpiry(ctx)

@@ -49,6 +49,6 @@ func TestRestoreRefusesALowerFixedSerialAfterALoss(t *testing.T) {
 		c.Import(signElsewhere(t, 9000))
 		c.deleteAndRecord()
 		c.loseDeletionRecords()
-		require.ErrorContains(t, c.restoreBackup(path, RestoreOptions{}), "the serial goes from 9000 to 5000")
+		require.ErrorContains(t, c.restoreBackup(path, RestoreOptions{}), "the serial goes from 9001 to 5001")
 	})
 }

@@ -101,14 +101,15 @@ func prepareRestoreWithoutReceipts(t *testing.T, kind string) (target *testClust
 
 func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
 	for _, kind := range archiveKindsWithoutReceipts {
-		for _, age := range []time.Duration{time.Minute, 4 * time.Minute, 6 * time.Minute} {
+		for _, age := range []time.Duration{0, time.Minute, 4 * time.Minute, 6 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
 				target, path := prepareRestoreWithoutReceipts(t, kind)
-				signedAt := time.Now().Add(min(age, maxClockLead))
+				signedAt := time.Now().Add(tsig.MaxClockLead)
 				time.Sleep(age)
 				require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
 				require.Equal(t, dns.RcodeServerFailure, target.sendSigned(10, signedAt), "%s, age %s", kind, age)
 				require.Contains(t, target.exportZone(apex), "192.0.2.20")
+				time.Sleep(time.Until(signedAt.Add(time.Second)))
 				require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), "%s, age %s", kind, age)
 			})
 		}
@@ -122,6 +123,7 @@ func TestRestoreOfANewArchiveWithoutReceiptsMeetsAShortTimeout(t *testing.T) {
 			startedAt := time.Now()
 			require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
 			require.Less(t, time.Since(startedAt), 10*time.Second, "virtual duration, %s", kind)
+			time.Sleep(tsig.MaxClockLead)
 			require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), kind)
 		})
 	}

@@ -25,11 +25,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
-const (
-	maxManifestSize = 1 << 30
-	// maxClockLead is the most by which the signing time of an accepted update is ahead of the front end's clock.
-	maxClockLead = tsig.MaxFudgeSeconds * time.Second
-)
+const maxManifestSize = 1 << 30
 
 // ErrCredentialsDiffer means that restoring a credential may undo its revocation or rotation.
 var ErrCredentialsDiffer = errors.New("may have been revoked or rotated since the backup")
@@ -338,9 +334,10 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
 	signedAt := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)
 	if !r.contents.hasReceiptExpiry() {
-		// The archive does not say how far ahead a client was. RefuseOlderSignatures
-		// caps signedAt at the present time, because a later limit would fail every new update (N87).
-		signedAt = signedAt.Add(maxClockLead)
+		// The archive does not say how far ahead a client was, so new updates fail too until it is that old.
+		if err := zones.RefuseEarlierMessages(ctx, signedAt, tsig.MaxClockLead); err != nil {
+			return err
+		}
 	}
 	// The members of a recovered shard that lost their disks have lost its receipts.
 	isRepair := slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
