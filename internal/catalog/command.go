@@ -90,6 +90,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[changeFleet](),
 	// Format 5:
 	reflect.TypeFor[declareStopped](),
+	reflect.TypeFor[setRepairPending](),
 }
 
 func getCommandKind(entry command) int {

@@ -81,6 +81,8 @@ type State struct {
 	DeletedEntries []Zone `cbor:",omitempty"`
 	// DeletedSerials lists what the catalog knew of the serials of the latest deleted zones. It needs kv.Format5.
 	DeletedSerials []*Zone `cbor:",omitempty"`
+	// PendingRepairs lists the restores that have begun to repair damaged zones, and have not succeeded. It needs kv.Format5.
+	PendingRepairs []RepairID `cbor:",omitempty"`
 	// TrustsGateways gives the gateways every TSIG key whose scope does not say otherwise.
 	TrustsGateways bool     `cbor:",omitempty"`
 	Receipts       Receipts `cbor:",omitzero"`

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"reflect"
 	"slices"
@@ -41,7 +42,7 @@ type RestoreOptions struct {
 	// Replace overwrites zones and credentials that exist. Without it, one that exists is an error.
 	Replace bool
 	// Repair restores only the damaged zones, and of those only the names in damaged shards. It restores no credential.
-	// While one of the selected zones is damaged, Replace treats the served zones in the same way.
+	// If one of the selected zones is damaged, Replace treats the served zones in the same way, until it has succeeded.
 	Repair bool
 	// WithCredentials restores, and WithoutCredentials skips, the credentials that the cluster lacks
 	// or holds with another secret or scope. Unless the cluster is new, one of the two must then be set.
@@ -101,6 +102,11 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 	if err := restore.prepareZones(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", path, err)
 	}
+	if options.Replace && restore.hasDamagedZone() {
+		if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), true); err != nil {
+			return Summary{}, fmt.Errorf("record the start of the repair: %w", err)
+		}
+	}
 	summary, zonesErr := restore.importZones(ctx)
 	errs := []error{zonesErr}
 	for _, credential := range restore.credentials {
@@ -113,7 +119,27 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 			break
 		}
 	}
-	return summary, errors.Join(errs...)
+	if err := errors.Join(errs...); err != nil || !restore.isRepairPending() {
+		return summary, err
+	}
+	if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), false); err != nil {
+		return summary, fmt.Errorf("record the end of the repair: %w", err)
+	}
+	return summary, nil
+}
+
+func (r *restoration) hasDamagedZone() bool {
+	return slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
+}
+
+func (r *restoration) getRepairID() catalog.RepairID {
+	digest := fnv.New64a()
+	fmt.Fprintf(digest, "%q %d %q", r.contents.ClusterID, r.contents.CreatedAt.UnixNano(), slices.Sorted(slices.Values(r.options.Zones)))
+	return catalog.RepairID(digest.Sum64())
+}
+
+func (r *restoration) isRepairPending() bool {
+	return slices.Contains(r.cluster.Catalog.GetState().PendingRepairs, r.getRepairID())
 }
 
 var errCredentialChanged = errors.New("another command has created, rotated or revoked it during the restore, so it stays as it is")
@@ -254,7 +280,7 @@ func (r *restoration) selectRepairs(ctx context.Context, state *catalog.State) e
 		}
 	}
 	damaged, err := r.cluster.SelectDamagedZones(ctx, served, nil)
-	if err != nil || len(damaged) == 0 && !r.options.Repair {
+	if err != nil || len(damaged) == 0 && !r.options.Repair && !r.isRepairPending() {
 		return err
 	}
 	isDamaged := map[catalog.Name]bool{}
@@ -340,7 +366,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 		}
 	}
 	// The members of a recovered shard that lost their disks have lost its receipts.
-	isRepair := slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
+	isRepair := r.hasDamagedZone()
 	if isRepair {
 		signedAt = time.Time{} // The present time also covers the updates between the backup and the recovery.
 	}
