@@ -7,11 +7,11 @@ copies of two-name updates reverted 6 of 21 names in the group that had lost no 
 
 **Fix.** Before they replace a damaged zone, both commands refuse every signature up to the present time, which is later than the recovery.
 
-**What remains.** If a client's clock is ahead by more than the time between its update and the repair, the copy looks like a new message, as in
-[N87](N87-replay-after-restore.md). The [second fix](N309-replay-after-import.md) covers an import, and says why this part stays.
+**What remained.** If a client's clock is ahead by more than the time between its update and the repair, the copy looks like a new message, as in
+[N87](N87-replay-after-restore.md). The [second fix](N309-replay-after-import.md) covers an import, and [N680](N680-recovery-skips-the-refusal-of-copies.md) closes this part.
 
 **Cost.** Both commands first wait 3 s for the updates in flight. In every zone, a client whose clock is behind then gets SERVFAIL until that clock passes the limit.
 `TestDisasterRunbook` interrupts the commands within 1 s, which now precedes the imports, so it interrupts them a second time 3 s later.
 
 **Tests.** `TestRepairRefusesACopyOfAnUpdateAfterTheBackup` and `TestAcceptedLossRefusesAnUpdateThatWasSignedBeforeTheRecovery`.
-`TestKnownBugN309CopyIsAppliedAfterTheRecoveryOfAShard` is expected to fail.
+The expected failure of that part ran on an in-memory store without a recovery, so `TestRecoveredShardsRefuseCopiesFromAClockThatIsAhead` replaces it on real processes.

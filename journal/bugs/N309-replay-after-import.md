@@ -7,8 +7,8 @@ and the deletion of a damaged zone repeat it. A gateway may not, because a compr
 
 **Cost.** `shard recover` takes 3 s longer. Each replacement and deletion reads one more key in every shard.
 
-**Why the rest stays.** A client's clock may be up to 300 s ahead. If the repair ends sooner after its update than that lead, the copy has the signing time of a new message,
-and the only record that told them apart was on the lost disks. These options were judged by reading, and not built:
+**Why a part stayed at first.** A client's clock may be up to 300 s ahead. If the repair ends sooner after its update than that lead, the copy has the signing time of a new message,
+and the only record that told them apart was on the lost disks. These options were judged by reading:
 
 | Option | Cost |
 | --- | --- |
@@ -16,4 +16,6 @@ and the only record that told them apart was on the lost disks. These options we
 | Record the greatest lead in the catalog before such an update is applied | Those updates then depend on the metadata group, and one wrong clock causes the same outage for every client. |
 | Refuse a message whose signing time is in the future | RFC 8945 allows it, so working clients would fail. |
 
-**Tests.** `TestRecoveryRefusesTheUpdatesOfADeletedZone` and `TestSuccessorOfADamagedZoneRefusesEarlierUpdates`.
+**Final fix.** The first option, limited to the recovered shards and enforced by them; see [N680](N680-recovery-skips-the-refusal-of-copies.md).
+
+**Tests.** `TestRecoveredShardsRefuseCopiesFromAClockThatIsAhead`, `TestRecoveryRefusesTheUpdatesOfADeletedZone` and `TestSuccessorOfADamagedZoneRefusesEarlierUpdates`.

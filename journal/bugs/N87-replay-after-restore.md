@@ -13,9 +13,9 @@ into another cluster makes it the `ExpiryFloor`. No clock is involved. It needs 
 that a client was 300 s ahead, which is the most that TSIG accepts, and refuses the signatures up to 300 s after the backup, but at most up to the present.
 This relies on the backup's time, which in the first release is that of its start.
 
-**What remains.** If such a backup is restored within 5 minutes, a client whose clock is ahead by more than the backup's age is not covered. `cluster upgrade` from format 1
+**What remained.** If such a backup is restored within 5 minutes, a client whose clock is ahead by more than the backup's age is not covered. `cluster upgrade` from format 1
 has the same gap. A message that was applied earlier with a clock 100 s ahead has the same bytes as a new one that is signed 100 s later, and nothing
-that is stored distinguishes them. These attempts were not kept:
+that is stored distinguishes them. These attempts were not kept at first:
 
 | Attempt | Result |
 | --- | --- |
@@ -28,9 +28,14 @@ before the backup. With correct clocks and equal fudge values that adds no wait.
 After the restore of a backup without the field, a client whose clock is behind gets SERVFAIL until that clock passes the limit.
 
 **Tests.** `TestRestoreRefusesACopyFromAClientWhoseClockIsAhead` and `TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead`.
-`TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterTheUpgrade` and `TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterARestore` are expected to fail.
 
-## Why the rest stays
+## The final fix
 
-Every backup from storage format 3 on records the expiry, so only an archive of format 1 or 2 is affected, and only in its first 5 minutes. Such an archive does not hold
-the information, and no later build can add it. A restore can only refuse every update for those minutes, or accept the copy together with the new messages.
+Nothing cheaper is safe, so the first attempt is now the [design](../receipt-floor.md). `cluster upgrade` from format 1 refuses the signatures up to 300 s after it, and the restore of an archive
+without the field those up to 300 s after the backup. Neither command waits for that. The front ends also refuse every update between the rise of the format and that step,
+which an interruption could skip before.
+
+**Cost.** DNS updates get SERVFAIL for 5 minutes after that upgrade, unless `--max-clock-lead` is lower, and until such an archive is 5 minutes old.
+
+**Tests.** `TestCopyFromAClockThatIsAheadIsNotAppliedAfterTheUpgrade`. `TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead` now uses the full lead at every age. It and
+`TestRestoreOfANewArchiveWithoutReceiptsMeetsAShortTimeout` send their new update after the 5 minutes, and the other tests of that upgrade pass `--max-clock-lead=0s`.
