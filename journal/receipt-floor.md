@@ -9,7 +9,7 @@ Three bugs came from accepting such messages: [N87](bugs/N87-replay-after-restor
 | Take the highest expiry from the members that are left | They can lag behind the lost ones by any time, or all five disks are lost. Not safe; judged by reading. |
 | Record the greatest lead in the catalog before such an update | In a core of five the metadata group is lost with the shard, and its recovery can lose the last commands. Not safe; judged by reading. |
 | Refuse a signing time in the future | RFC 8945 allows it, so working clients would fail every day. |
-| Let the restarted shard refuse every expiry up to 600 s after its freeze | Chosen. On five processes, a signed zone refused all 20 copies from a clock 280 s ahead, of which f74660f3 applied all. RESUMED |
+| Let the restarted shard refuse every expiry up to 600 s after its freeze | Chosen. On five processes, a signed zone refused all 20 copies from a clock 280 s ahead, of which f74660f3 applied all. Its updates resumed after 298 s. |
 
 The shard already had a floor for the receipts that it drops, which its disk, its catch-up pages and its answers to publications carry. No format changes. Through those answers, the floor also
 makes a zone's successor ask the recovered shard for as long as it matters.

@@ -164,6 +164,9 @@ signatures or its KSK, or get a lower serial; if that zone is damaged, only it i
 left out. A served secondary zone with a later serial stays as it is, and the EXPIRE
 time of a restored one counts from its last refresh.
 
+An archive of storage format 1 or of an early release has no record of the applied
+DNS updates. Only then do they get SERVFAIL, until its age exceeds --max-clock-lead.
+
 An incomplete archive may hold part of an update. A zone without its private keys
 is restored with its last signatures, and accepts no update.
 
@@ -180,6 +183,7 @@ it changes a zone's keys, policy or chain itself, or starts a scheduled rollover
 	command.Flags().BoolVar(&options.WithSettings, "with-settings", false, "also revert the NOTIFY and access lists of the zones")
 	command.Flags().BoolVar(&options.WithKeys, "with-keys", false, "also revert the DNSSEC keys, which may need an older DS record")
 	zoneNames := command.Flags().StringArray("zone", nil, "restore only the zone `NAME`, and no credential unless --with-credentials; repeatable")
+	options.MaxClockLead = addMaxClockLeadFlag(command)
 	loadSecrets := addDecryptionFlags(command, &options)
 	command.MarkFlagsMutuallyExclusive("with-credentials", "without-credentials")
 	command.MarkFlagsMutuallyExclusive("repair", "replace")

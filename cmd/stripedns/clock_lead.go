@@ -28,6 +28,6 @@ func (v *clockLeadValue) Set(text string) error {
 func addMaxClockLeadFlag(command *cobra.Command) *time.Duration {
 	lead := new(tsig.MaxClockLead)
 	command.Flags().Var((*clockLeadValue)(lead), "max-clock-lead",
-		"refuse DNS updates for this `DURATION`; shorten it only if no client's clock is further ahead")
+		"`DURATION` by which a DNS client's clock may be ahead; too low a value lets an update apply twice")
 	return lead
 }

@@ -35,7 +35,7 @@ Nothing cheaper is safe, so the first attempt is now the [design](../receipt-flo
 without the field those up to 300 s after the backup. Neither command waits for that. The front ends also refuse every update between the rise of the format and that step,
 which an interruption could skip before.
 
-**Cost.** DNS updates get SERVFAIL for 5 minutes after that upgrade, unless `--max-clock-lead` is lower, and until such an archive is 5 minutes old.
+**Cost.** DNS updates get SERVFAIL for 5 minutes after that upgrade, and until such an archive is 5 minutes old, unless `--max-clock-lead` is lower.
 
 **Tests.** `TestCopyFromAClockThatIsAheadIsNotAppliedAfterTheUpgrade`. `TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead` now uses the full lead at every age. It and
-`TestRestoreOfANewArchiveWithoutReceiptsMeetsAShortTimeout` send their new update after the 5 minutes, and the other tests of that upgrade pass `--max-clock-lead=0s`.
+`TestRestoreOfANewArchiveWithoutReceiptsMeetsAShortTimeout` send their new update after the 5 minutes, and the other tests of that upgrade and of such archives pass `--max-clock-lead=0s`.

@@ -96,7 +96,7 @@ func TestSignedAndSecondaryZonesOfFormat2OpenWhole(t *testing.T) {
 	cluster.Stop()
 
 	restored := harness.Start(t, harness.Options{})
-	restored.Run("restore", "--with-credentials", "--signing-secret", filepath.Join(cluster.Directory, "signing-secret"), archive)
+	restored.Run("restore", "--with-credentials", "--max-clock-lead=0s", "--signing-secret", filepath.Join(cluster.Directory, "signing-secret"), archive)
 	verify(restored, "restored")
 }
 

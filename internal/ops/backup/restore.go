@@ -53,6 +53,8 @@ type RestoreOptions struct {
 	WithSettings, WithKeys bool
 	// AcceptsIncomplete allows an archive that was made while a shard, a zone or a key was unavailable.
 	AcceptsIncomplete bool
+	// MaxClockLead, unless nil, replaces tsig.MaxClockLead for an archive that does not say how far ahead the DNS clients were.
+	MaxClockLead *time.Duration
 	// Identities decrypt the archive.
 	Identities []age.Identity
 	// Keys restores the DNSSEC keys. SigningSecret opens them; it is nil if the cluster's own secret does.
@@ -361,7 +363,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	signedAt := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)
 	if !r.contents.hasReceiptExpiry() {
 		// The archive does not say how far ahead a client was, so new updates fail too until it is that old.
-		if err := zones.RefuseEarlierMessages(ctx, signedAt, tsig.MaxClockLead); err != nil {
+		if err := zones.RefuseEarlierMessages(ctx, signedAt, *cmp.Or(r.options.MaxClockLead, new(tsig.MaxClockLead))); err != nil {
 			return err
 		}
 	}
