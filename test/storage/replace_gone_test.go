@@ -49,7 +49,7 @@ func TestRecoveryWithoutASpareServer(t *testing.T) {
 	for _, node := range c.Nodes[kv.Quorum:] {
 		require.Nil(t, readCachedCatalog(t, node).FindServer(6), "server %d", node.ID)
 	}
-	c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3")
+	c.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", "--gone", "1,2,3")
 	c.Run("restore", "--repair", archive)
 	c.expectAllNames()
 	for _, node := range gone {
