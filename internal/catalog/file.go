@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog/schema"
 )
 
-// WriteStateFile atomically replaces the file at path with state and a checksum, with mode 0600.
+// WriteStateFile atomically and durably replaces the file at path with state and a checksum, with mode 0600.
 func WriteStateFile(path string, state *State) error { return writeFile(path, state.Encode()) }
 
 // ReadStateFile reads a file that WriteStateFile wrote.
@@ -33,7 +31,7 @@ func ReadServerFile(path string) (*Server, error) {
 
 func writeFile(path string, encoded []byte) error {
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600)); err != nil {
+	if err := secretfile.Write(path, encoded); err != nil {
 		return fmt.Errorf("write catalog file %s: %w", path, err)
 	}
 	return nil
