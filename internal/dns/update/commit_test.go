@@ -58,18 +58,32 @@ func TestSweepFinishesACrashAtEachStep(t *testing.T) {
 }
 
 // The front end crashes after one lock, and before its status record is stored.
-func TestLookupReleasesALockWithoutAStatusRecord(t *testing.T) {
-	f := newFixture(t)
+func (f *fixture) abandonLockWithoutStatusRecord() (labels []string) {
 	labels, crashed := f.addNamesInShards(1, 2), f.startFrontEnd()
 	crashed.replaceInputs(&reversedStore{crashed.view}, f.getTime)
 	crashAtWrite(crashed, 2, kvtest.LoseRequest)
 	f.execute(crashed, setText("1", labels...)...)
+	f.requireText("0", labels...)
+	return labels
+}
+
+func TestSweepReleasesALockWithoutAStatusRecord(t *testing.T) {
+	f := newFixture(t)
+	labels := f.abandonLockWithoutStatusRecord()
+	require.NotZero(t, f.countGarbage())
 	f.sweep()
 	f.requireText("0", labels...)
-	require.Equal(t, 1, f.countGarbage())
+	require.Zero(t, f.countGarbage())
+}
+
+func TestLookupReleasesALockWithoutAStatusRecord(t *testing.T) {
+	f := newFixture(t)
+	labels := f.abandonLockWithoutStatusRecord()
+	require.Equal(t, 2, f.countGarbage(), "the lock and its participant record")
+	f.advanceClock(time.Minute)
 	f.requireSuccess(f.startFrontEnd().CleanStripe(t.Context(), f.makeKey(labels[1])))
 	f.requireText("0", labels...)
-	require.Zero(t, f.countGarbage())
+	require.Equal(t, 1, f.countGarbage(), "the participant record")
 }
 
 // TestLateStatusRecordIsRefused delays the home participant until another writer has taken the other key.

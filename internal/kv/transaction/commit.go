@@ -211,11 +211,7 @@ func (e *Execution) newAttempt(changes *ChangeSet, startedAt int64) *attempt {
 		if current != home {
 			a.others = append(a.others, current.participant)
 		}
-		switch {
-		case current == home || !current.hasChanges:
-		case len(changes.Keys) <= maxSmallCost:
-			home.others, current.key = append(home.others, current.keys...), kv.Key{}
-		default:
+		if current != home && current.hasChanges {
 			home.others = append(home.others, current.key)
 		}
 	}
@@ -356,9 +352,9 @@ func (a *attempt) writeLocks(ctx context.Context, parts []*part) (map[int][]Owne
 // makeLockWrite releases each decided blocker in the same log entry that takes its key.
 func (a *attempt) makeLockWrite(current *part) kv.Write {
 	items := make([]kv.Item, 0, 1+len(current.unlocked))
-	if current.needsRecord() && current.hasRecord {
+	if current.hasRecord {
 		items = append(items, kv.Item{Key: current.key, Value: encodeOwned(operationDecide, &a.owner, byte(phasePending), nil)})
-	} else if current.needsRecord() {
+	} else {
 		items = append(items, kv.Item{Key: current.key, Value: encodeOwned(operationJoin, &a.owner, 0, current.encode())})
 	}
 	hasReleases := false
@@ -387,10 +383,7 @@ func (a *attempt) recordLocks(ctx context.Context, current *part, result *kv.Wri
 		return errAborted
 	}
 	var blocked, intentIndexes []int
-	if current.needsRecord() {
-		result.Items = result.Items[1:]
-	}
-	for _, item := range result.Items {
+	for _, item := range result.Items[1:] {
 		index := current.unlocked[0]
 		current.unlocked, a.results[index] = current.unlocked[1:], item
 		delete(a.releases, a.changes.Keys[index])

@@ -67,7 +67,6 @@
 // # Abandoned transactions
 //
 // A transaction is abandoned after AbandonTimeout, plus the time of its earlier attempts and an allowance for each key and for slow rounds.
-// Any writer may then abort it, but first waits minBlockerWait, so that a clock which is ahead aborts no running transaction. If a front
-// end crashes before its status record is stored, no record may list its locks. The next reader or writer that meets such a lock releases
-// it.
+// Any writer may then abort it, but first waits minBlockerWait, so that a clock which is ahead aborts no running transaction. Every lock
+// is stored in one log entry with a participant record that lists it, so a sweep finds it even if the status record was never stored.
 package transaction

@@ -28,7 +28,7 @@ const (
 //
 // The record of the home participant is also the transaction's status record.
 type participant struct {
-	// key is that of the record. It is zero if the status record lists the participant's keys instead.
+	// key is that of the record. It is zero if a status record of an earlier release lists the participant's keys instead.
 	key   kv.Key
 	owner Owner
 	// phase is the transaction's decision in the home participant, and phasePending in the others.
@@ -36,7 +36,7 @@ type participant struct {
 	// keys is not empty.
 	keys []kv.Key
 	// others lists, in the home participant, the records of the further participants that hold exclusive locks or reservations.
-	// A small transaction lists their keys instead, which saves a third of its stored values.
+	// Earlier releases listed the locked keys of a small transaction instead.
 	others []kv.Key
 	// derivedCount is the number of keys whose lock is known to have had outputDerived. It is not stored.
 	derivedCount int

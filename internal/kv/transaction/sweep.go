@@ -35,7 +35,7 @@ func (c *Manager) RunSweeps(ctx context.Context, listKeys func(context.Context) 
 }
 
 // CleanStripe releases the lock of key if its transaction is abandoned. No sweep finds an intent (legacy.go), or a lock
-// that only a status record would list, if that was never stored.
+// that an earlier release wrote without a participant record.
 func (c *Manager) CleanStripe(ctx context.Context, key kv.Key) error {
 	results, err := c.store.Read(ctx, key)
 	if err != nil {

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -11,9 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/readclient"
-	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
@@ -61,7 +58,7 @@ func (lookupSink) Flush() {}
 // runLookup blocks the running task for one lookup of the gateway's query.Driver.
 func (g *gateway) runLookup(name string, recordType uint16, isDNSSECOK bool) (*Response, error) {
 	if g.driver == nil {
-		cluster := query.Cluster{Store: g.store, Catalog: g.catalog, Now: g.getTime, Go: g.store.GetProcess().Go, OnIntent: g.recordIntent}
+		cluster := query.Cluster{Store: g.store, Catalog: g.catalog, Now: g.getTime, Go: g.store.GetProcess().Go}
 		cluster.NewReadLoop = func(handler readclient.Handler) (query.ReadLoop, error) {
 			return readLoop{g.store.NewReadLoop(handler)}, nil
 		}
@@ -74,17 +71,4 @@ func (g *gateway) runLookup(name string, recordType uint16, isDNSSECOK bool) (*R
 		pending.task.Wait()
 	}
 	return &pending.response, pending.err
-}
-
-// recordIntent is transaction.Manager.RecordIntent in virtual time. It does nothing before the first Probe, so that the
-// operations under faults meet many abandoned locks. Each of those costs a lookup four round trips.
-func (g *gateway) recordIntent(key kv.Key) {
-	if !g.cleansIntents {
-		return
-	}
-	g.store.GetProcess().Go(func() {
-		g.world.GetTask().Sleep(transaction.AbandonTimeout)
-		// The next lookup that meets the lock repeats a failed cleanup.
-		_ = g.coordinator.CleanStripe(context.Background(), key)
-	})
 }

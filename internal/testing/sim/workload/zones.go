@@ -66,9 +66,8 @@ type gateway struct {
 	coordinator *update.Coordinator
 	getTime     func() time.Time
 	// driver is created by the first lookup.
-	driver        *query.Driver[*pendingLookup]
-	sequencers    []*changelog.Sequencer
-	cleansIntents bool
+	driver     *query.Driver[*pendingLookup]
+	sequencers []*changelog.Sequencer
 }
 
 // MakeGenesis returns the first catalog of w. It has one TSIG key, which may change every zone.
@@ -338,10 +337,19 @@ func (g *gateway) repeatPrerequisite(zoneIndex int) {
 	}
 }
 
-// Probe implements Workload.
+// Probe implements Workload. A simulated server has no periodic sweep, so a failure starts one on each.
 func (z *Zones) Probe(f *world.FrontEnd) bool {
 	g := z.getGateway(f)
-	g.cleansIntents = true
+	if z.probeGateway(g) {
+		return true
+	}
+	for _, server := range g.world.Servers {
+		g.store.GetProcess().Go(func() { g.sweepServer(server) })
+	}
+	return false
+}
+
+func (z *Zones) probeGateway(g *gateway) bool {
 	for zoneIndex := range history.ZoneCount {
 		for position := range history.NameCount {
 			if g.lookup(zoneIndex, position) == nil {
