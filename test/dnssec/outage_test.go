@@ -153,3 +153,27 @@ func TestZoneValidatesWithoutOneGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedServerSignsWithoutTheMetadataGroup(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{NodeCount: 2 * kv.GroupSize, Zones: []string{formatOutageZone(false)}})
+	signZone(t, cluster, "example.")
+	members := locateMetadata(t, cluster)
+	isOutside := func(node *harness.Process) bool { return !slices.Contains(members, node) }
+	restarted, name := cluster.Nodes[slices.IndexFunc(cluster.Nodes, isOutside)], "host0.example."
+	for index := 1; !isOutside(cluster.Locate(name)[0]); index++ {
+		name = fmt.Sprintf("host%d.example.", index)
+	}
+	restarted.SetRecords("example.", name+" 60 A 192.0.2.7")
+	restarted.Stop()
+	harness.KillAll(members[:kv.Quorum]...)
+	restarted.Restart()
+	harness.WaitUntil(t, "the restarted server saves an update", func() error {
+		response, err := restarted.TryUpdate(harness.NewReplacement(t, "example.", name+" 60 A 192.0.2.8"))
+		if err == nil && response.Rcode != dns.RcodeSuccess {
+			err = fmt.Errorf("response: %s", response)
+		}
+		return err
+	})
+	restarted.ExpectAnswer(name, dns.TypeA, "192.0.2.8")
+}

@@ -18,6 +18,7 @@ import (
 
 // A signature from a wrong clock is invalid, and stays in the zone for days. No process therefore dates one by its
 // own wall clock. It takes the time on which the members of the metadata group agree, and advances it monotonically.
+// Another server of its failure domain replaces a member that does not respond, so each domain has one vote.
 
 const (
 	// maxClockDifference is the distance within which two clocks agree. It is far below the backdating of a signature.
@@ -79,8 +80,7 @@ func (r *clockRead) waitForResult(ctx context.Context) error {
 }
 
 func (c *Client) readMemberClock(ctx context.Context, slot int) (time.Time, error) {
-	group, _ := c.routes.GetGroup(kv.CatalogShard)
-	nanoseconds, err := kvclient.Call(ctx, c.routes, group.Servers[slot], timeMethod, struct{}{})
+	nanoseconds, err := kvclient.CallInDomain(ctx, c.routes, kv.Slot(slot), timeMethod, struct{}{})
 	return time.Unix(0, nanoseconds), err
 }
 
