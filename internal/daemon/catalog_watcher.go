@@ -19,10 +19,13 @@ type catalogWatcher struct {
 	// appliedVersion is the highest catalog version that a local shard has applied.
 	appliedVersion atomic.Uint64
 	changed        chan struct{}
+	// requestedVersion is the highest that a publication has waited for.
+	requestedVersion atomic.Uint64
+	requested        chan struct{}
 }
 
 func newCatalogWatcher(p *process) *catalogWatcher {
-	return &catalogWatcher{process: p, changed: make(chan struct{}, 1)}
+	return &catalogWatcher{process: p, changed: make(chan struct{}, 1), requested: make(chan struct{}, 1)}
 }
 
 // recordVersion must not be called concurrently.
@@ -31,6 +34,29 @@ func (f *catalogWatcher) recordVersion(version kv.CatalogVersion) {
 	select {
 	case f.changed <- struct{}{}:
 	default:
+	}
+}
+
+// requestVersion is cellmember.Options.FetchCatalog. It must not be called concurrently.
+func (f *catalogWatcher) requestVersion(version kv.CatalogVersion) {
+	f.requestedVersion.Store(max(f.requestedVersion.Load(), uint64(version)))
+	select {
+	case f.requested <- struct{}{}:
+	default:
+	}
+}
+
+// fetchRequestedVersions serves requestVersion until ctx is done. After a failure, the member repeats its request at the next message.
+func (f *catalogWatcher) fetchRequestedVersions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.requested:
+			if _, err := f.process.session.Catalog.WaitForVersion(ctx, kv.CatalogVersion(f.requestedVersion.Load())); err != nil {
+				f.process.logger.Debug("a publication waits for the catalog", "error", err)
+			}
+		}
 	}
 }
 

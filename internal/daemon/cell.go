@@ -71,6 +71,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 		GetFormat:   func() kv.Format { return session.Catalog.GetState().GetFormat() },
 		IsForeign:   p.isForeign, IsLoaded: c.isLoaded.Load,
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.watcher.recordVersion, GetBackgroundPause: p.getBackgroundPause,
+		FetchCatalog:  c.watcher.requestVersion,
 		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },
 	})
 	session.Catalog.GetCache().Subscribe(c.applyCatalog)
@@ -107,6 +108,7 @@ func (c *cellStorage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.watcher.run(ctx) })
+	tasks.Go(func() { c.watcher.fetchRequestedVersions(ctx) })
 	tasks.Go(func() { c.leases.Run(ctx) })
 	tasks.Go(func() { c.stale.run(ctx, c.process) })
 	tasks.Go(func() { c.measureReadRates(ctx) })

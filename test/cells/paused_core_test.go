@@ -42,3 +42,19 @@ func waitForWitnesses(t *testing.T, cluster *harness.Cluster) {
 		waitForMetric(t, server, "stripedns_cell_witness_groups", float64(1+len(cluster.Cells)))
 	}
 }
+
+// A publication during a rotation of the datagram secret carries no commands, so each cell server has to fetch them.
+func TestCellsAnswerIfTheCoreFailsJustAfterARevocation(t *testing.T) {
+	cluster := startCluster(t, 2, 5)
+	waitForWitnesses(t, cluster)
+	cluster.ImportZone(formatHostZone(constantOrigin, 1))
+	for _, server := range cluster.ListCellServers() {
+		server.WaitUntilAnswer(formatHost(constantOrigin, 0), dns.TypeA, "192.0.2.1")
+		waitForMetric(t, server, "stripedns_cell_pending_keys", 0)
+	}
+	cluster.Run("cert", "revoke", "--yes", "abc")
+	applyToAll(cluster.Nodes, (*harness.Process).Kill)
+	for _, server := range cluster.ListCellServers() {
+		server.WaitUntilAnswer(formatHost(constantOrigin, 0), dns.TypeA, "192.0.2.1")
+	}
+}

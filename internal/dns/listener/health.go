@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -129,6 +130,8 @@ type quorumProbe struct {
 	checkedAt time.Time
 	err       error
 	xdp       xdpProgress
+	// shownVersion is the catalog version in the last reply to a probe.
+	shownVersion atomic.Uint64
 }
 
 // CheckReady returns nil if the server should receive traffic, or else the reason: it is draining,
@@ -146,12 +149,24 @@ func (s *Server) CheckReady() error {
 	defer s.quorum.mutex.Unlock()
 	if time.Since(s.quorum.checkedAt) >= quorumProbeInterval {
 		// The probe also brings the catalog up to date.
-		if s.quorum.err = s.probeQuorum(); s.quorum.err == nil && s.backend.Cluster.Catalog.GetState().CountZones() == 0 {
-			s.quorum.err = errNoZone
-		}
+		earlierVersion := kv.CatalogVersion(s.quorum.shownVersion.Load())
+		s.quorum.err = s.probeQuorum()
+		s.quorum.err = cmp.Or(s.quorum.err, s.checkCatalog(earlierVersion))
 		s.quorum.checkedAt, s.quorum.err = time.Now(), cmp.Or(s.checkXDPLocked(), s.quorum.err)
 	}
 	return s.quorum.err
+}
+
+// checkCatalog takes a version that an earlier probe has shown. Every lookup fails while that is missing.
+func (s *Server) checkCatalog(shownVersion kv.CatalogVersion) error {
+	switch state := s.backend.Cluster.Catalog.GetState(); {
+	case state.CountZones() == 0:
+		return errNoZone
+	case state.Version < shownVersion:
+		return fmt.Errorf("the shards require catalog version %d, but only version %d is available", shownVersion, state.Version)
+	default:
+		return nil
+	}
 }
 
 // probeQuorum reads on its own, because a withdrawn server has no lookups that would show a recovery.
@@ -168,6 +183,7 @@ func (s *Server) probeQuorum() (err error) {
 			name := cluster.Store.NewID()
 			results, err := read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:]))
 			if err == nil {
+				s.quorum.shownVersion.Store(uint64(results[0].CatalogVersion))
 				// The shard has a quorum even if the catalog arrives only for a later probe.
 				_, _ = cluster.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)
 			}

@@ -60,6 +60,8 @@ type Options struct {
 	OnAttachment func([]byte)
 	// OnCatalogVersion, unless nil, is called when replies begin to carry a newer catalog version.
 	OnCatalogVersion func(kv.CatalogVersion)
+	// FetchCatalog, unless nil, asks the server to get a catalog version at once, and to pass it to PurgeZones. A publication then waits for that.
+	FetchCatalog func(kv.CatalogVersion)
 	// GetBackgroundPause, unless nil, returns the pause after background work of that duration. It is 0 while no lookups wait.
 	GetBackgroundPause func(workDuration time.Duration) time.Duration
 	// MeasureMemory, unless nil, returns the server's pressure.
@@ -181,7 +183,7 @@ func (m *Member) handleMessage(from kv.ServerID, message cellwire.Message) error
 			// The catalog has dropped this server's generation, whose deactivation needs its reports.
 			m.outbox.Add(from, &cellwire.Held{Log: message.Log, Range: message.Range, Echo: message.SentAt})
 		} else if r.followLog(message.Log) {
-			return r.handleInvalidate(from, message)
+			return r.receiveInvalidate(from, message)
 		}
 	case *cellwire.Values:
 		if r != nil && r.followLog(message.Log) {
@@ -229,8 +231,13 @@ func (m *Member) getBackgroundPause(workDuration time.Duration) time.Duration {
 }
 
 // PurgeZones deletes the records of the zones that are dead at catalog version, soon and whenever they arrive later. isDead must stay valid.
+// It also applies the publications that have waited for version.
 func (m *Member) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) bool) {
 	m.purger.SetCatalog(version, isDead)
+	m.now = m.options.Now()
+	for _, r := range m.replicas {
+		r.applyInvalidates()
+	}
 }
 
 func (m *Member) purgeZone(zone kv.ZoneID) {

@@ -1,7 +1,6 @@
 package cellmember
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -32,6 +31,8 @@ type replica struct {
 
 	// held is a range of the highest known term whose every invalidation is in the table.
 	held cellwire.Range
+	// waiting holds the messages from the first that publishes a catalog version which the server lacks.
+	waiting []invalidate
 	// asOf is the last entry of the stream, or zero before the first. active lists the server's generations at that entry.
 	asOf   kv.Position
 	active []kv.Generation
@@ -75,10 +76,9 @@ func (r *replica) followLog(log cellwire.Log) bool {
 
 func (r *replica) isExact() bool { return r.asOf.Index != 0 && r.fill == nil }
 
-func (r *replica) handleInvalidate(from kv.ServerID, message *cellwire.Invalidate) error {
-	entries, err := message.DecodeEntries()
-	if err != nil || message.Term < r.held.Term {
-		return err
+func (r *replica) handleInvalidate(from kv.ServerID, message *cellwire.Invalidate, entries []cellwire.Invalidation) {
+	if message.Term < r.held.Term {
+		return
 	}
 	for index := range entries {
 		// The entries of earlier terms become stable with the first of the leader's own, so its term costs them no delay.
@@ -94,14 +94,10 @@ func (r *replica) handleInvalidate(from kv.ServerID, message *cellwire.Invalidat
 		r.recordPending(r.member.now, kv.Position{Term: message.Term, Index: entries[len(entries)-1].Index}, r.asOf)
 	}
 	r.requestReport(from, message.SentAt)
-	return nil
 }
 
 func (r *replica) addInvalidation(position kv.Position, entry *cellwire.Invalidation) {
 	m := r.member
-	if len(entry.Attachment) > 0 && m.options.OnAttachment != nil {
-		m.options.OnAttachment(bytes.Clone(entry.Attachment))
-	}
 	m.raiseCatalogFloor(entry.CatalogVersion)
 	for digests := range slices.Chunk(entry.Keys, keysPerLock) {
 		r.table.Lock()

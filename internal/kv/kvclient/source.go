@@ -96,6 +96,11 @@ func (r *Routes) listStateSources() []transport.Target {
 			targets = append(targets, transport.Target{Address: seed})
 		}
 	}
+	if groups := r.cells.Load().groups; len(groups) > 1 {
+		// A quorum of each group of the cell has every published version, also while the core is down.
+		members := groups[1+rand.IntN(len(groups)-1)].Servers
+		targets = slices.Insert(targets, min(len(targets), kv.Quorum), r.appendTargets(slices.Clone(targets), members[:]...)[len(targets):]...)
+	}
 	// A server's own copy is what it is trying to replace.
 	return slices.DeleteFunc(targets, r.peer.IsLocal)
 }
