@@ -8,8 +8,10 @@
 
 **Fix.** `dnssec.Verify` lets the library format every name.
 
-**Open.** For the root's wildcard the library builds the owner `*..`, which it cannot encode. No argument avoids that, so a fix needs a change of the library or a verifier of the project's own.
+**Second fix.** For the root's wildcard the library builds the owner `*..`, which it cannot encode, and no argument avoids that. `Verify` now builds the signed data in wire format, with the
+function that signing uses, and calls Go's `crypto` packages. That also replaces both workarounds for the library's text form.
 
-**Cost.** None.
+**Cost.** The project has about 100 more lines of its own.
 
-**Tests.** `TestVerifyAcceptsAnyByteInTheApex` fails without the fix, and the finder's script passes. `TestKnownBugN296WildcardOfTheRootIsBogus` shows the remainder.
+**Tests.** `TestVerifyAcceptsAnyByteInTheApex` fails without the fix, and the finder's script passes. `TestVerifyAcceptsTheWildcardOfTheRoot` shows the second fix.
+`TestVerifyAgreesWithTheLibrary` verifies the library's signatures of all seven algorithms, and changes each byte of the signature and the key.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -80,36 +79,6 @@ func SignOffline(ctx context.Context, signer Signer, key []byte, rrset []zone.Re
 		return zone.Record{}, err
 	}
 	return zone.Record{Name: apex, Type: dns.TypeRRSIG, TTL: rrset[0].TTL, Data: append(header, fields[0]...)}, nil
-}
-
-// Verify returns nil if signature is the RRSIG record of key over rrset, whatever its validity period.
-func Verify(signature zone.Record, apex, key []byte, rrset []zone.Record) error {
-	var converted []dns.RR
-	for _, record := range []zone.Record{signature, {Name: apex, Type: dns.TypeDNSKEY, Data: key}} {
-		rr, err := record.ToRR()
-		if err != nil {
-			return err
-		}
-		rr.Header().Name = formatLibraryName(record.Name)
-		converted = append(converted, rr)
-	}
-	// The library's typed records do not preserve all data, such as a backslash in a CAA value.
-	for _, record := range rrset {
-		header := dns.RR_Header{Name: formatLibraryName(record.Name), Rrtype: record.Type, Class: dns.ClassINET, Ttl: record.TTL}
-		converted = append(converted, &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(record.GetCanonicalData())})
-	}
-	rrsig, isSignature := converted[0].(*dns.RRSIG)
-	publicKey, isKey := converted[1].(*dns.DNSKEY)
-	if !isSignature || !isKey {
-		return dns.ErrSig
-	}
-	return rrsig.Verify(publicKey, converted[2:])
-}
-
-// formatLibraryName escapes name as the library does in the signer's name, with which it compares the owners as text.
-func formatLibraryName(name []byte) string {
-	text, _, _ := dns.UnpackDomainName(name, 0) // The empty text of an invalid name fails the verification.
-	return text
 }
 
 // LoadOfflineSignatures returns a copy of the state with the valid, unexpired signatures that its offline
