@@ -7,7 +7,7 @@ KEY record beside a CNAME record, Knot DNS rejected every transfer until the rec
 
 **Fix.** A client's update gets REFUSED if it would give a stripe either, in whichever order the records are added. At a split point, the mark for an
 empty split point shows whether it has children, and the transaction that adds the first child changes that mark, so the check needs no further lock or read.
-Imports, the changes of a primary, `zone undo` and the catch-up of a rebuild are not checked, and a stripe that already has such records can still be changed.
+A stripe that already has such records can still be changed.
 Leaving the records out of transfers was rejected: it would give the secondaries other data under the same serial.
 
 **The apex.** The first fix left a DNAME record at the apex unchecked, because the apex has no count of its children. A count would add a shared key to the creation of
@@ -19,6 +19,13 @@ every name, and refusing each such record would stop its main use, which is the 
 - An import, a rebuild or a primary stores the record without the flag. Each front end therefore reads an apex that has had a wildcard or a DNAME record, once for each zone ID.
 
 The version of the apex cannot replace the token: a lock that passes directly to a waiter keeps its version. Reading the apex for each update was rejected, because every zone with a wildcard would pay.
+
+**Undo.** `zone undo` could bring back a DNAME record above a later name, or the reverse. Its updates now get the same check, and it reports a refused RRset as kept. It tries those once more
+at the end, because the conflicting record may be among the reverted ones. It therefore no longer restores such records that an import had stored, until the conflicting record is deleted.
+`TestUndoCreatesNothingThatKnotRejects` shows it.
+
+**Open.** An import and a primary can still store such records. A secondary zone must equal its primary, and RFC 5936 requires that a transfer keeps the names below a DNAME record.
+Refusing an import would also refuse the export and the backup of such a zone. A rebuild only copies what the zone has, so it needs no check.
 
 **Not changed.** The apex is not checked before `cluster upgrade`, or by a front end of an earlier build. A split point of format 1 has no counters, so a DNAME record there is refused until the zone is rebuilt, even if it is empty.
 
