@@ -46,6 +46,26 @@ func TestClientCannotCreateWhatKnotRejects(t *testing.T) {
 	}
 }
 
+func TestClientCannotAddMoreTypesThanBINDAccepts(t *testing.T) {
+	for _, format := range []string{`add shop 60 TYPE%d \# 1 00`, "add shop 60 RRSIG TYPE%d 13 2 60 20300101000000 20200101000000 1 example. AQID"} {
+		f := newFixture(t)
+		var additions []string
+		for index := range 48 {
+			additions = append(additions, fmt.Sprintf(format, 65280+index))
+		}
+		f.requireClientRCode(dns.RcodeRefused, additions[:46]...)
+		f.requireClientRCode(dns.RcodeSuccess, append(setText("1", "below.shop"), additions[:45]...)...)
+		f.requireClientRCode(dns.RcodeRefused, additions[45])
+
+		// An import can store more, and a client can then make any change that adds no type.
+		f.requireRCode(f.startFrontEnd(), dns.RcodeSuccess, additions[45], "add shop 60 A 192.0.2.1")
+		f.requireClientRCode(dns.RcodeSuccess, "add shop 60 A 192.0.2.2")
+		f.requireClientRCode(dns.RcodeRefused, additions[46])
+		f.requireClientRCode(dns.RcodeRefused, "add shop 60 DNAME example.net.", "delete shop A")
+		f.requireClientRCode(dns.RcodeSuccess, "delete shop A")
+	}
+}
+
 func TestClientCannotHideTheChildrenOfASplitPoint(t *testing.T) {
 	f := newFixture(t)
 	labels := append(f.fillSubtree(), "new.sub")

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 
 // The RFCs allow a KEY record beside a CNAME record, and names that a DNAME record hides. Knot DNS rejects every transfer of a zone that has
 // either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
-// The same holds for several NSEC3PARAM records at the apex, and with BIND for several RESINFO records at one name.
+// The same holds for several NSEC3PARAM records at the apex, and with BIND for several RESINFO records or many types at one name.
 
 // checkTransferableData refuses valid data for which Knot DNS rejects a transfer.
 func (r *Record) checkTransferableData(apex []byte) error {
@@ -70,7 +71,58 @@ func (e *editor) becomesUntransferable(oldRecords []Record) bool {
 	if e.isSplitPoint && !e.IsChildless {
 		parent = e.stripe
 	}
-	return e.keepsTransferable && e.isUntransferable(e.Records, parent) && !e.isUntransferable(oldRecords, parent)
+	return e.keepsTransferable && (e.isUntransferable(e.Records, parent) && !e.isUntransferable(oldRecords, parent) || e.addsTooManyTypes(oldRecords))
+}
+
+// maxTypesPerName follows from BIND's default of 100 for max-types-per-name, which counts the signatures of a type as a further type.
+// It leaves room for the five types that signing adds, also in an unsigned zone, which can be signed later.
+const maxTypesPerName = 100/2 - 5
+
+// addsTooManyTypes reports whether a name has over maxTypesPerName types, and more than in oldRecords.
+func (e *editor) addsTooManyTypes(oldRecords []Record) bool {
+	oldCounts := e.findExcessTypeCounts(oldRecords)
+	for name, typeCount := range e.findExcessTypeCounts(e.Records) {
+		if typeCount > oldCounts[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// findExcessTypeCounts takes sorted records, and returns the number of types of each name that has over maxTypesPerName.
+func (e *editor) findExcessTypeCounts(records []Record) (counts map[string]int) {
+	for len(records) > maxTypesPerName {
+		name, recordCount := records[0].Name, 1
+		for recordCount < len(records) && bytes.Equal(records[recordCount].Name, name) {
+			recordCount++
+		}
+		if recordCount > maxTypesPerName {
+			if typeCount := e.countTypes(records[:recordCount]); typeCount > maxTypesPerName {
+				if counts == nil {
+					counts = map[string]int{}
+				}
+				counts[string(name)] = typeCount
+			}
+		}
+		records = records[recordCount:]
+	}
+	return counts
+}
+
+// countTypes takes the records of one name. It omits the types that signing adds, and counts a client's signature as the type that it covers.
+func (e *editor) countTypes(records []Record) int {
+	types := map[uint16]bool{}
+	for index := range records {
+		if record := &records[index]; record.Type != dns.TypeRRSIG {
+			types[record.Type] = true
+		} else if e.hasNoChain && len(record.Data) >= 2 {
+			types[binary.BigEndian.Uint16(record.Data)] = true
+		}
+	}
+	for _, added := range [...]uint16{dns.TypeNSEC, dns.TypeNSEC3PARAM, dns.TypeDNSKEY, dns.TypeCDS, dns.TypeCDNSKEY} {
+		delete(types, added)
+	}
+	return len(types)
 }
 
 // AddsChildBelowDNAME reports whether the change gives a split point that has a DNAME record its first child.

@@ -59,7 +59,7 @@ var reasons = [...]struct {
 	ReasonNeedsCounters:  {dns.RcodeServerFailure, "the change needs the counters of a split point"},
 	ReasonUntransferable: {
 		dns.RcodeRefused, "secondaries reject a name below a DNAME record, a KEY record beside a CNAME record, " +
-			"and a second RESINFO or apex NSEC3PARAM record: delete one of them first",
+			"a second RESINFO or apex NSEC3PARAM record, and over 45 types at one name: delete one of them first",
 	},
 	ReasonWritten: {dns.RcodeNXRrset, "prerequisite failed: another update may have written the name"},
 }
