@@ -24,9 +24,11 @@ const (
 var ErrNarrowZone = errors.New("the fleet has grown, and the zone does not use all shards")
 
 // RunMigrations brings the stored form of the zones up to date, until ctx is done. It rebuilds, one at a time, those for which
-// findRebuildReason finds a reason, adds hints and converts leaves. It tolerates a second instance, since a rebuild holds a reservation.
+// findRebuildReason finds a reason, adds hints, converts leaves and removes outdated ZONEMD records.
+// It tolerates a second instance, since a rebuild holds a reservation.
 func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordinator, logger *slog.Logger) {
 	var checkedVersion kv.CatalogVersion
+	isDigestChecked := map[kv.ZoneID]bool{}
 	for interval := migrationInterval; c.Store.Sleep(ctx, interval) == nil; {
 		state := c.Catalog.GetState()
 		if state.Version == checkedVersion {
@@ -38,7 +40,9 @@ func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordin
 		singleton.ReportProgress(ctx, "hints", hintErr)
 		leafErr := c.ConvertLeaves(ctx, coordinator, logger)
 		singleton.ReportProgress(ctx, "pages", leafErr)
-		if err == nil && hintErr == nil && leafErr == nil {
+		digestErr := c.removeOutdatedDigests(ctx, coordinator, isDigestChecked, logger)
+		singleton.ReportProgress(ctx, "zone digests", digestErr)
+		if err == nil && hintErr == nil && leafErr == nil && digestErr == nil {
 			checkedVersion, interval = state.Version, migrationInterval
 		} else {
 			interval = timeutil.DoubleDelay(interval, migrationRetryInterval, maxMigrationRetryInterval)
