@@ -210,11 +210,12 @@ command of the catalog. An update now at least doubles the value.
 
 ## What a KSK signs
 
-A gateway can have any bytes signed with the KSK. I looked for a small restriction, and found none that holds.
+At format 2, a gateway could have any bytes signed with the KSK, and I found no small restriction that held.
 
 | Option | Result |
 | --- | --- |
 | Only servers may use the KSK, or a signer signs only the key records that the catalog lists | Every peer can write the catalog. A gateway would add its key there, and the maintainer would have the result signed. |
 | A signer signs DNSKEY, CDS and CDNSKEY records at the apex only if it holds each of their keys | Sound against a key of the gateway's own. An offline KSK and imported retired keys are not held, so they would need a second kind of sealed file, with its replication and backup. Not built. |
 
-An offline KSK gives this protection today.
+Format 3 made the first option sound, because a gateway can no longer change keys in the catalog ([B1](bugs/B1-gateway-administers.md)). `Keys.AuthorizeMessage` lets a KSK sign only
+the key records that the catalog lists, so the second option is not needed.

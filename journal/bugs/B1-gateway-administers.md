@@ -25,6 +25,7 @@ log head back to the members of the metadata group, which then served it to ever
 
 **What remains by design.** All peers share the datagram secret, so a gateway on the path between two servers can forge their replies. Any gateway can change
 every record, and can stop lookups by publishing a version that does not exist. `docs/security.md` states both.
+It cannot have other bytes signed with a KSK: a signer compares the RRset with the key records of the catalog, and the log refuses a gateway's zone that has keys or replaces another.
 
 **Cost.** Updates with an unrestricted key must go to a server, unless the operator trusts the gateways. A publication is larger by a certificate and a signature, so
 more of them exceed a datagram and use TLS. Each server verifies it once. A gateway's publication takes one more round trip, and a gateway's read of the catalog
