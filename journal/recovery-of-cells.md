@@ -44,6 +44,6 @@ A foreign cell is never a source, because a digest would cost the core more than
 
 **The member keeps serving.** Its view stays at the index at which it was exact, so no invalidation ends, and it is like any member that lags. The first version served the newer records
 under that old view. That is safe for the read rule, but the simulator rejected it within 30 seeds, because other code assumes that no version exceeds its reply's index. Such a key is now pending.
-The simulator's comparison with the core skips exactly these replies, which carry no record.
+The simulator's comparison with the core skips these replies, which carry no record, and only while the member fills.
 
 Below format 5 a member still clears its table, because a server of the earlier release rejects a payload with the new request.

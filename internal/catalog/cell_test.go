@@ -92,3 +92,9 @@ func TestRenewedCellGenerationsAreRetiredAndNeverReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestLoggedEndOfCellGenerationsStillApplies(t *testing.T) {
+	genesis, err := catalog.NewGenesis(catalogtest.DescribeGenesis(5, 5, 10, 5))
+	require.NoError(t, err)
+	catalog.CheckLoggedEndOfCellGenerations(t, genesis)
+}

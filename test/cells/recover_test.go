@@ -76,7 +76,7 @@ func TestRecoveredShardsWaitForPausedCells(t *testing.T) {
 		applyToAll(cluster.ListCellServers(), (*harness.Process).Pause)
 	})
 	require.Contains(t, cluster.Run("shard", "recover", "--accept-data-loss", "--max-clock-lead=0s", "--cells-stopped"), "The cells [cell1 cell2] do not reply")
-	require.NotZero(t, cluster.Execute("restore", "--replace", "--timeout", "5s", archive).ExitCode)
+	require.Contains(t, cluster.Execute("restore", "--replace", "--timeout", "5s", archive).Stderr, "--timeout 5s expired")
 
 	applyToAll(cluster.Cells[0], (*harness.Process).Resume)
 	harness.KillAll(cluster.Cells[1]...)

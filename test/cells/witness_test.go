@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -77,4 +78,17 @@ func TestDrainedCellsAreNoWitnesses(t *testing.T) {
 	require.Empty(t, readStatus(t, cluster).MissingWitnesses)
 	harness.KillAll(cluster.Cells[2]...)
 	waitForUpdate(t, cluster.Gateways[0], "www.example. 300 A 192.0.2.2")
+}
+
+func TestRefusedRemovalDeclaresNoServerStopped(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	cluster.Nodes[0].Kill()
+	result := cluster.Execute("node", "remove", "--stopped", fmt.Sprint(cluster.Nodes[0].ID))
+	require.Contains(t, result.Stderr, "is the last one in failure domain")
+	session, err := admin.Connect(t.Context(), cluster.Path())
+	require.NoError(t, err)
+	defer session.Close()
+	state, err := session.Catalog.Refresh(t.Context())
+	require.NoError(t, err)
+	require.True(t, state.CellLeases.IsWitness(kv.ServerID(cluster.Nodes[0].ID)))
 }

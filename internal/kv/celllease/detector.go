@@ -76,8 +76,8 @@ func (d *detector) getWitnessSilence() (silence time.Duration) {
 // addRevocations revokes nothing while the core may be the one that is cut off. All cells would otherwise stop when it returns.
 func (d *detector) addRevocations(change *Change, elapsed time.Duration) {
 	witnessSilence := d.getWitnessSilence()
-	// Only a witness gets the requests of the members.
-	if witnessSilence >= d.tuning.SlowTimeout || !d.plan.IsWitness(d.options.Server) {
+	// Only a witness gets the requests of the members, even one that was declared stopped.
+	if witnessSilence >= d.tuning.SlowTimeout || !slices.Contains(d.plan.listWitnesses(d.plan.RefusedSet), d.options.Server) {
 		d.isolatedAt = d.uptime
 		clear(d.suspects)
 	}

@@ -29,8 +29,10 @@ func (w *witness) followPlan() {
 // than the plan: the server may have been in no earlier set, and so have missed revocations.
 func (w *witness) handleRequest(from kv.ServerID, requested *request) {
 	reply := &grant{request: *requested, RetiredSet: w.retiredSet, NewestSet: w.plan.GetNewestSet().Number}
+	// A server that runs against the operator's statement already counts as refusing.
+	isStopped := slices.Contains(w.plan.Stopped, w.options.Server)
 	reply.Generations = slices.DeleteFunc(reply.Generations, func(generation kv.Generation) bool {
-		return !w.isConfirmed || w.isRefusedByPlan(generation) || slices.Contains(w.refused, generation)
+		return isStopped || !w.isConfirmed || w.isRefusedByPlan(generation) || slices.Contains(w.refused, generation)
 	})
 	w.send(reply, from)
 }

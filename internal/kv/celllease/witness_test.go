@@ -90,3 +90,11 @@ func TestMemberAndItsReplacementCountAsOneClock(t *testing.T) {
 	}
 	require.Equal(t, 1, v.expired.Count())
 }
+
+// A revocation counts it as refusing.
+func TestWitnessThatWasDeclaredStoppedGrantsNothing(t *testing.T) {
+	w, plan := newTestWitness(t), makeTestPlan(2)
+	plan.Stopped = []kv.ServerID{w.options.Server}
+	w.ConfirmPlan(plan)
+	require.Empty(t, w.listGranted(7, 8))
+}

@@ -42,6 +42,10 @@ func (s *Session) CheckRemoval(ctx context.Context, selectors []string, isStoppe
 	for _, id := range ids {
 		err = cmp.Or(err, state.CheckNoTransferServer(id))
 	}
+	if len(ids) > 0 && err == nil {
+		// RemoveServers records the statement of isStopped before the drain, and nothing withdraws it.
+		_, err = state.TryFleetChange(fleetchange.PlanDrain(ids).Change)
+	}
 	return slices.Sorted(slices.Values(append(removed, ids...))), cmp.Or(err, checkSignerRemoval(ids, state.ListSigners(), state.ListSignedZones()))
 }
 

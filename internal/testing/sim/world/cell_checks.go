@@ -79,9 +79,17 @@ func (w *World) checkPublished(id kv.ShardID, version kv.CatalogVersion) {
 // checkCellReply compares what a cell's member replies for key with the home members that have applied at least as much.
 // A reader uses such a reply without a write-back, so its version counts as seen by a client.
 func (w *World) checkCellReply(server kv.ServerID, key kv.Key, reply *kv.Reply) {
-	// A member that has changed the key after its view withholds the record.
-	if w.isPurged(key) || reply.MayBeLost || reply.IsPending && reply.AbsentSince > reply.AsOf {
+	if w.isPurged(key) || reply.MayBeLost {
 		return
+	}
+	if reply.IsPending && reply.AbsentSince > reply.AsOf {
+		// The member withholds a record that is ahead of its view, which only a partial fill may store.
+		isFilling := func(status cellmember.ShardStatus) bool {
+			return status.Shard == key.Shard(w.GetShardCount()) && status.State == cellmember.Filling
+		}
+		if slices.ContainsFunc(w.FindCellServer(server).member.GetStatus(), isFilling) {
+			return
+		}
 	}
 	w.confirm(key, reply.Version)
 	for _, home := range w.Servers {
