@@ -67,23 +67,26 @@ func (d *Deletions) readPage(since, base kv.Index, pageBytes int, page *cellwire
 	return true
 }
 
-// chooseDeletionSource returns the first server that has offered the deletions, or nil. It sets Err if the search is over, and a quorum
-// of the core serves the shard without remembering them.
+// chooseDeletionSource returns the first server that has offered the deletions, or nil. It sets Err if a quorum of the core serves the shard
+// without remembering them, and no other server may. A server that is silent or behind has until the timeout of the search is at its maximum.
 func (f *Fill) chooseDeletionSource(isTimeout bool) []source {
-	answeredCount, unknownCount := 0, 0
+	isAwaited, unknownCount := false, 0
 	for _, c := range f.search.candidates {
-		if !c.hasAnswered {
-			continue
-		}
-		if answeredCount++; c.status == cellwire.FillServed {
+		switch {
+		case !c.hasAnswered || c.status == cellwire.FillBehind:
+			isAwaited = true
+		case c.status == cellwire.FillServed:
 			return []source{c.source}
-		}
-		if c.origin == homeGroup && c.status == cellwire.FillLacksDeletions {
+		case c.origin == homeGroup && c.status == cellwire.FillLacksDeletions:
 			unknownCount++
 		}
 	}
-	if unknownCount >= kv.Quorum && (isTimeout || answeredCount == len(f.search.candidates)) {
+	switch {
+	case unknownCount < kv.Quorum:
+	case !isAwaited || isTimeout && f.timeoutFactor == maxTimeoutFactor:
 		f.Err = ErrDeletionsUnknown
+	case isTimeout:
+		f.raiseTimeout()
 	}
 	return nil
 }

@@ -114,6 +114,26 @@ func TestPartialFillNeedsEveryDeletion(t *testing.T) {
 	c.verify()
 }
 
+// The core has restarted and so forgotten the deletions, and the other members of P answer only after 3 s.
+func TestPartialFillWaitsForASlowSourceOfTheDeletions(t *testing.T) {
+	c := newCellCluster(t, shortenLog, shortenBuffer)
+	c.setFeed(world.Disconnected, c.P)
+	c.deleteKey()
+	c.passBuffer()
+	for _, server := range c.Servers {
+		server.Crash()
+		server.Start()
+	}
+	c.RunFor(settlingTime)
+	c.setOneWay(listNodes(c.Q, c.R, c.S, c.T), listNodes(c.P), world.Disconnected)
+	c.setFeed(world.Connected, c.P)
+	c.await("the fill of P", func() bool { return c.P.GetCounters().PartialFills.Load() > 0 })
+	c.runWhileServing(3*time.Second, kv.GroupSize)
+	c.setOneWay(listNodes(c.Q, c.R, c.S, c.T), listNodes(c.P), world.Connected)
+	c.runWhileServing(2*settlingTime, kv.GroupSize)
+	c.verify()
+}
+
 // The link to P holds its messages, as the socket of a paused process does.
 func TestPausedMemberIsNotStreamedWhatItFills(t *testing.T) {
 	const writeCount = 20
