@@ -1,4 +1,4 @@
-// Package memory measures by how much this process can grow before the kernel ends a process.
+// Package memory measures by how much this process can grow before the kernel ends or throttles a process.
 package memory
 
 import (
@@ -64,10 +64,13 @@ func listAncestors(mount *procfs.MountInfo, cgroupPath string) (directories []st
 func measureVersion2(directories []string) int64 {
 	available := int64(math.MaxInt64)
 	for _, directory := range directories {
-		if limit, hasLimit := readNumber(directory, "memory.max"); hasLimit {
-			usage, _ := readNumber(directory, "memory.current")
-			counters := readCounters(directory)
-			available = min(available, limit-usage+counters["active_file"]+counters["inactive_file"]+counters["slab_reclaimable"])
+		// Above memory.high the kernel ends no process, but throttles each allocation for up to seconds.
+		for _, name := range []string{"memory.max", "memory.high"} {
+			if limit, hasLimit := readNumber(directory, name); hasLimit {
+				usage, _ := readNumber(directory, "memory.current")
+				counters := readCounters(directory)
+				available = min(available, limit-usage+counters["active_file"]+counters["inactive_file"]+counters["slab_reclaimable"])
+			}
 		}
 	}
 	return available

@@ -42,6 +42,17 @@ func TestOtherProcessesUseUpALimitOfVersion2(t *testing.T) {
 	require.EqualValues(t, machineBytes, measureFiles(t, "0::/slice", "/container", fileSystem, files), "a mount of another subtree")
 }
 
+func TestThrottlingLimitOfVersion2Counts(t *testing.T) {
+	files := map[string]string{
+		"slice/memory.max": "max\n", "slice/memory.high": "1000\n", "slice/memory.current": "900\n",
+		"slice/throttled/memory.max": "500\n", "slice/throttled/memory.high": "400\n", "slice/throttled/memory.current": "390\n",
+		"slice/limited/memory.max": "500\n", "slice/limited/memory.high": "600\n", "slice/limited/memory.current": "480\n",
+	}
+	for path, expected := range map[string]int64{"/slice": 100, "/slice/service": 100, "/slice/throttled": 10, "/slice/limited": 20} {
+		require.Equal(t, expected, measureFiles(t, "0::"+path, "/", "cgroup2 cgroup2 rw", files), path)
+	}
+}
+
 func TestOtherProcessesUseUpALimitOfVersion1(t *testing.T) {
 	files := map[string]string{
 		"memory.stat":               "hierarchical_memory_limit 9223372036854771712\ntotal_rss 5000\n",
