@@ -215,3 +215,27 @@ func TestOneServerWithAFullDiskKeepsRunningAndCatchesUp(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(full.DataDir, "filler"), 0))
 	c.WaitUntilHealthy()
 }
+
+// The filler takes the space between two of the server's measurements.
+func TestServerSurvivesADiskThatAnotherProgramFills(t *testing.T) {
+	const updateCount = 200
+	c := startOnSmallDisks(t, harness.ExampleZone)
+	gateway, full, random, data := c.Gateways[0], c.Nodes[0], rand.NewChaCha8([32]byte{}), make([]byte, 20_000)
+	fillDisk(t, full, 0)
+	for index := range updateCount {
+		_, _ = random.Read(data)
+		update := harness.NewReplacement(t, "example.", fmt.Sprintf("large%d.example. 300 TYPE65280 \\# %d %x", index%10, len(data), data))
+		harness.WaitUntil(t, "the update is applied", func() error {
+			require.True(t, full.IsRunning(), "server %d has exited", full.ID)
+			response, err := harness.Exchange("tcp", gateway.DNS, update, &c.File.TSIG)
+			if err == nil && response.Rcode != dns.RcodeSuccess {
+				err = fmt.Errorf("RCODE %s", dns.RcodeToString[response.Rcode])
+			}
+			return err
+		})
+	}
+	waitForPressure(t, 4, full)
+	full.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	require.NoError(t, os.Truncate(filepath.Join(full.DataDir, "filler"), 0))
+	c.WaitUntilHealthy()
+}

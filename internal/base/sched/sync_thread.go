@@ -75,8 +75,21 @@ func (t *SyncThread) AppendAndSync(fd uintptr, data []byte) error {
 	if err := t.rawCompletions.Read(t.readCompletion); err != nil || t.errno == 0 {
 		return err
 	}
+	if t.size > 0 {
+		return &WriteError{WrittenSize: len(data) - int(t.size), Err: t.errno}
+	}
 	return t.errno
 }
+
+// WriteError says that AppendAndSync has failed before its sync, after it had written WrittenSize bytes.
+type WriteError struct {
+	WrittenSize int
+	Err         error
+}
+
+func (e *WriteError) Error() string { return e.Err.Error() }
+
+func (e *WriteError) Unwrap() error { return e.Err }
 
 // Close waits for the request in progress, and ends the thread.
 func (t *SyncThread) Close() error {

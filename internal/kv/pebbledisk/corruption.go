@@ -39,6 +39,10 @@ func markShortRead(err error) error {
 func WriteReplacement(options Options, write func(shard.Disk) error) error {
 	options.DataDirectory = filepath.Join(options.DataDirectory, replacementName)
 	options.MarkerPath, options.OnPressureChange = filepath.Join(options.DataDirectory, "marker"), nil
+	// The corrupt database keeps its space until the replacement is complete, so no write waits for space.
+	stopping := make(chan struct{})
+	close(stopping)
+	options.Stopping = stopping
 	if err := os.RemoveAll(options.DataDirectory); err != nil {
 		return err
 	}

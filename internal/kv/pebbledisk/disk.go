@@ -37,6 +37,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnPressureChange, if set, is called from any goroutine when GetPressure has a new result. It must not block.
 	OnPressureChange func()
+	// Stopping, once closed, makes the writes fail that wait for free space.
+	Stopping <-chan struct{}
 
 	// getDiskUsage, if set, replaces the measurement of the file system.
 	getDiskUsage func(path string) (vfs.DiskUsage, error)
@@ -91,7 +93,7 @@ func (d *Disk) openDatabase() error {
 	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
 		return err
 	}
-	options := getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation, &d.logSpace})
+	options := getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation, &d.logSpace, &spaceWaiter{disk: d}})
 	d.scheduler.CompactionScheduler, options.Experimental.CompactionScheduler = options.Experimental.CompactionScheduler, &d.scheduler
 	database, err := pebble.Open(path, options)
 	if err != nil {
@@ -130,7 +132,7 @@ func getPebbleOptions(options Options, fileSystem vfs.FS) *pebble.Options {
 		DisableTableStats: true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errCompactionLacksSpace) {
 					options.OnFailure(markShortRead(err))
 				}
 			},

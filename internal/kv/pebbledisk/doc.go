@@ -16,7 +16,7 @@
 //   - If the data directory is behind the marker, if the marker is missing, or with --stale, the server rebuilds every shard.
 //   - If a database file is missing or corrupt at the start, the server moves the database to data_dir/corrupt and rebuilds. If that
 //     happens later, it writes a new database from memory, and resumes as after a restart.
-//   - After a failed write or sync, the server exits without acknowledging anything more.
+//   - After a failed write or sync, the server exits without acknowledging anything more. A write that lacks only space waits for it (space_wait.go).
 //   - After a start on an empty directory, the marker still records how far the missing one got. If three servers of a group start before
 //     their disks are mounted, none can join that group, and a restart on the mounted disks loses nothing.
 //

@@ -26,23 +26,33 @@ type yieldingFS struct {
 	// checkRotation returns its argument, unless that is an error of a possible rotation. It does not return then.
 	checkRotation func(error) error
 	logSpace      *logSpace
+	waiter        *spaceWaiter
 }
 
 func (f yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	return f.wrapFile(name, file, err)
+	var file vfs.File
+	f.waiter.delayCompaction(category)
+	err := f.waiter.runWrite(category, func() (err error) {
+		file, err = f.FS.Create(name, category)
+		return err
+	})
+	return f.wrapFile(name, category, file, err)
 }
 
 func (f yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if f.logSpace.isScarce() {
 		if err := f.logSpace.truncateLogs(oldName); err != nil {
-			return f.wrapFile(newName, nil, err)
+			return f.wrapFile(newName, category, nil, err)
 		}
 	}
-	f.logSpace.mutex.Lock()
-	file, err := f.FS.ReuseForWrite(oldName, newName, category)
-	f.logSpace.mutex.Unlock()
-	return f.wrapFile(newName, file, err)
+	var file vfs.File
+	err := f.waiter.runWrite(category, func() (err error) {
+		f.logSpace.mutex.Lock()
+		defer f.logSpace.mutex.Unlock()
+		file, err = f.FS.ReuseForWrite(oldName, newName, category)
+		return err
+	})
+	return f.wrapFile(newName, category, file, err)
 }
 
 func (f yieldingFS) OpenDir(name string) (vfs.File, error) {
@@ -55,16 +65,16 @@ func (f yieldingFS) OpenDir(name string) (vfs.File, error) {
 
 func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
 
-func (f yieldingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+func (f yieldingFS) wrapFile(name string, category vfs.DiskWriteCategory, file vfs.File, err error) (vfs.File, error) {
 	switch isLog := strings.HasSuffix(name, logSuffix); {
 	case err != nil && isLog:
 		return nil, f.checkRotation(err)
 	case err != nil:
 		return nil, err
 	case isLog:
-		return &logFile{File: file, name: name, thread: f.thread, checkRotation: f.checkRotation, space: f.logSpace}, nil
+		return &logFile{File: file, name: name, thread: f.thread, checkRotation: f.checkRotation, space: f.logSpace, waiter: f.waiter}, nil
 	default:
-		return yieldingFile{file}, nil
+		return yieldingFile{file, category, f.waiter}, nil
 	}
 }
 
@@ -75,7 +85,15 @@ type directoryFile struct {
 
 func (f directoryFile) Sync() error { return f.checkRotation(f.File.Sync()) }
 
-type yieldingFile struct{ vfs.File }
+type yieldingFile struct {
+	vfs.File
+	category vfs.DiskWriteCategory
+	waiter   *spaceWaiter
+}
+
+func (f yieldingFile) Write(data []byte) (int, error) {
+	return f.waiter.writeAll(f.category, f.File, data)
+}
 
 func (f yieldingFile) SyncData() error { return sched.SyncData(f.Fd()) }
 
@@ -86,6 +104,7 @@ type logFile struct {
 	name   string
 	thread *sched.SyncThread
 	space  *logSpace
+	waiter *spaceWaiter
 	buffer []byte
 	// err is the first error of a write or a sync. After it, only a rotation calls SyncData or Close.
 	err           error
@@ -108,7 +127,7 @@ func (f *logFile) Write(data []byte) (int, error) {
 
 func (f *logFile) writeBuffer() (err error) {
 	for part := range slices.Chunk(f.buffer, maxLogBufferSize) {
-		if _, err = f.File.Write(part); err != nil {
+		if _, err = f.waiter.writeAll(vfs.WriteCategoryUnspecified, f.File, part); err != nil {
 			break
 		}
 	}
@@ -120,8 +139,17 @@ func (f *logFile) SyncData() error {
 	if f.err != nil {
 		return f.checkRotation(f.err)
 	}
-	err := f.thread.AppendAndSync(f.Fd(), f.buffer)
-	if f.buffer = f.buffer[:0]; err != nil {
+	var syncErr error
+	err := f.waiter.runWrite(vfs.WriteCategoryUnspecified, func() error {
+		err := f.thread.AppendAndSync(f.Fd(), f.buffer)
+		if writeErr, isWriteError := errors.AsType[*sched.WriteError](err); isWriteError {
+			f.buffer = slices.Delete(f.buffer, 0, writeErr.WrittenSize)
+			return err
+		}
+		syncErr = err
+		return nil
+	})
+	if f.buffer, err = f.buffer[:0], cmp.Or(err, syncErr); err != nil {
 		f.err = &fs.PathError{Op: "write and sync", Path: f.name, Err: err}
 	}
 	return f.err

@@ -145,14 +145,18 @@ func (d *Disk) measurePressure() {
 		pressure = shard.PressureRefusesImports
 	}
 	d.space.isTight.Store(pressure != shard.PressureNone || available < required+importMargin+2*metrics.Total().TablesSize)
-	previous := shard.DiskPressure(d.space.pressure.Swap(uint32(pressure)))
-	if pressure != previous && d.options.OnPressureChange != nil {
-		d.options.OnPressureChange()
-	}
-	if pressure > previous {
+	if pressure > d.setPressure(pressure) {
 		d.options.Logger.Warn("the disk is nearly full", "directory", d.options.DataDirectory, "available_bytes", available,
 			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.PressureRefusesGrowth, "refuses_log_entries", pressure == shard.PressureFull)
 	}
+}
+
+func (d *Disk) setPressure(pressure shard.DiskPressure) (previous shard.DiskPressure) {
+	previous = shard.DiskPressure(d.space.pressure.Swap(uint32(pressure)))
+	if pressure != previous && d.options.OnPressureChange != nil {
+		d.options.OnPressureChange()
+	}
+	return previous
 }
 
 // getCompactionReserve returns the space for the writes that arrive during a compaction.
@@ -227,7 +231,7 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 }
 
 // hasRoomForCompaction reports whether the output of a compaction of tableSize bytes fits. Other files may have taken the reserve, and
-// a compaction that fails would stop the server. It measures liveSize anew, unless its last value does not fit either.
+// a compaction that fills the disk would stall the writes. It measures liveSize anew, unless its last value does not fit either.
 func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSize *int64) bool {
 	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
 	unflushedSize := int64(d.database.Metrics().WAL.Size)

@@ -43,7 +43,7 @@ var (
 type Options struct {
 	// Host is completed by the Runner with Disk, StartSync, the clocks and Random.
 	Host shard.Options
-	// Disk is completed by the Runner with OnFailure and OnPressureChange.
+	// Disk is completed by the Runner with OnFailure, OnPressureChange and Stopping.
 	Disk pebbledisk.Options
 	// GetLookupDelay returns how long fragment reads currently wait at this server.
 	GetLookupDelay func() time.Duration
@@ -146,7 +146,7 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 // runHost reports the failures of the database to onFailure, and those of its replacement to abort. It may block after either.
 func (r *Runner) runHost(ctx context.Context, onFailure, abort func(error)) (err error) {
 	diskOptions := r.options.Disk
-	diskOptions.OnFailure = onFailure
+	diskOptions.OnFailure, diskOptions.Stopping = onFailure, ctx.Done()
 	diskOptions.OnPressureChange = func() { r.tryEnqueue((*shard.Host).ReportDiskPressure) } // The next tick reports it otherwise.
 	opened, err := pebbledisk.Open(diskOptions)
 	if err != nil {
