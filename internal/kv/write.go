@@ -67,7 +67,8 @@ const (
 	ClassImport
 	// ClassCleanup finishes admitted work or frees space, and is never refused.
 	ClassCleanup
-	// ClassSystem is work of a bounded rate that keeps zones valid, such as serials, and is never refused.
+	// ClassSystem is work of a bounded rate that keeps zones valid, such as serials. It is refused only if it stores a value
+	// while the disks of a quorum are full.
 	ClassSystem
 	// ClassReplacement adds data only until older data is deleted, as a renewed signature does. It is refused
 	// while a quorum lacks the space to compact. A leader of Format3 takes it for ClassClient.

@@ -29,8 +29,6 @@ const (
 	maxPartsInFlight = 4
 	// maxDelegatedZones keeps the request to each leader small.
 	maxDelegatedZones = 8
-	// shortageMemory is the time after a refusal for lack of space in which each head waits for its parts, so that the history can shrink.
-	shortageMemory = time.Minute
 	// partTimeout spans a change of the sequencer.
 	partTimeout = 8 * time.Second
 )
@@ -165,15 +163,32 @@ func (l *Log) listPartKeys(id kv.ZoneID, listing *batch) (keys []kv.Key) {
 }
 
 // storeParts has the leaders write the parts of the round. Its keys belong to one cursor, so every attempt writes the same values.
-func (z *zoneRound) storeParts(ctx context.Context, class kv.WriteClass) error {
+func (z *zoneRound) storeParts(ctx context.Context) error {
+	getSize, size := func(plan partPlan) int { return plan.Size }, 0
+	for _, plan := range z.effect.parts {
+		size += getSize(plan)
+	}
+	return z.storeInAdmittedClass(size, func(class kv.WriteClass) error {
+		firstSuffix := z.round.FirstPart
+		for _, plans := range splitForClass(z.effect.parts, class, getSize) {
+			if err := z.copyParts(ctx, plans, firstSuffix, class); err != nil {
+				return err
+			}
+			firstSuffix += uint64(len(plans))
+		}
+		return nil
+	})
+}
+
+func (z *zoneRound) copyParts(ctx context.Context, plans []partPlan, firstSuffix uint64, class kv.WriteClass) error {
 	var steps [][]kv.Write
 	partCounts := map[kv.ShardID]int{}
-	for index, plan := range z.effect.parts {
+	for index, plan := range plans {
 		step := partCounts[plan.Shard] / maxPartsInFlight
 		if partCounts[plan.Shard]++; step == len(steps) {
 			steps = append(steps, nil)
 		}
-		steps[step] = append(steps[step], journal.NewCopy(z.log.makePartKey(z.zone.ID, plan.Shard, z.round.FirstPart+uint64(index)), plan.positions, class))
+		steps[step] = append(steps[step], journal.NewCopy(z.log.makePartKey(z.zone.ID, plan.Shard, firstSuffix+uint64(index)), plan.positions, class))
 	}
 	for _, writes := range steps {
 		if err := z.log.writeInBatches(ctx, writes, checkSwap); err != nil {
@@ -202,7 +217,7 @@ func (z *zoneRound) repeatParts(ctx context.Context) error {
 		return err
 	}
 	z.defersParts = true
-	return z.storeParts(ctx, kv.ClassReplacement)
+	return z.storeParts(ctx)
 }
 
 // discardParts deletes the parts of a round that no head will list. After a failure they stay until the zone is purged.

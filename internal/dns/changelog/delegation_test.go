@@ -2,7 +2,6 @@ package changelog_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -228,41 +227,61 @@ func TestSupersededSequencerDeletesItsParts(t *testing.T) {
 	c.requireNoUnlistedPart()
 }
 
+// refuseParts makes every second shard refuse the parts of refusedClasses.
+func refuseParts(store *countingStore, refusedClasses ...kv.WriteClass) {
+	store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if isCopy(&write) && slices.Contains(refusedClasses, write.Class) && write.GetShard(store.GetShardCount())%2 == 0 {
+			return kvtest.RefuseForSpace
+		}
+		return kvtest.NoFault
+	}
+}
+
 func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
-	for _, refusedClasses := range [][]kv.WriteClass{{kv.ClassClient}, {kv.ClassClient, kv.ClassReplacement}} {
+	c, store := newBusyCluster(t)
+	for measureStoredHistory(c.Cluster) < 2<<20 {
+		c.RunRounds(1)
+	}
+	limit := measureStoredHistory(c.Cluster) + 1<<20
+	refuseParts(store, kv.ClassClient)
+	c.RunRounds(10)
+	serial := readSerial(t, c.Cluster)
+	for range 5 {
+		c.RunRounds(1)
+		require.InDelta(t, limit, measureStoredHistory(c.Cluster), 1<<19)
+	}
+	_, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
+	require.NoError(t, err)
+	c.requireNoUnlistedPart()
+}
+
+// The head of the first refused round does not wait for its parts.
+func TestRefusedPartsWaitForSpace(t *testing.T) {
+	for _, waitDuration := range []time.Duration{time.Second, spaceTimeout} {
 		c, store := newBusyCluster(t)
-		for measureStoredHistory(c.Cluster) < 2<<20 {
-			c.RunRounds(1)
-		}
+		c.RunRounds(3)
 		serial := readSerial(t, c.Cluster)
-		store.WriteHook = func(write kv.Write) kvtest.Fault {
-			if isCopy(&write) && slices.Contains(refusedClasses, write.Class) && write.GetShard(store.GetShardCount())%2 == 0 {
-				return kvtest.RefuseForSpace
-			}
-			return kvtest.NoFault
-		}
-		// The first head does not wait for its parts, and the second does.
-		var roundErr error
+		refuseParts(store, kv.ClassClient, kv.ClassReplacement, kv.ClassSystem)
 		for range 2 {
-			c.ClockOffset += time.Second
+			c.ClockOffset += waitDuration
 			_, err := c.Sequencer.RunRound(t.Context())
-			roundErr = errors.Join(roundErr, err)
-			require.Less(t, measureStoredHistory(c.Cluster), 3<<19)
+			require.ErrorIs(t, err, kv.ErrDiskFull)
 		}
 		store.WriteHook = nil
 		c.RunRounds(4)
-		if _, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil); len(refusedClasses) == 1 {
-			require.NoError(t, errors.Join(roundErr, err))
+		if waitDuration < spaceTimeout {
+			c.requireWholeHistory()
 			c.requireNoUnlistedPart()
-		} else {
-			require.ErrorIs(t, roundErr, kv.ErrDiskFull)
-			require.ErrorIs(t, err, changelog.ErrNoHistory)
-			c.isIdle = true
-			c.RunRounds(6)
-			laterSerial, texts := c.Transfer()
-			require.Greater(t, laterSerial, serial+1)
-			require.Len(t, texts, busyNameCount+4)
+			continue
 		}
+		c.isIdle = true
+		c.changeNames()
+		c.RunRounds(6)
+		_, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
+		require.ErrorIs(t, err, changelog.ErrNoHistory)
+		laterSerial, texts := c.Transfer()
+		require.Greater(t, laterSerial, serial+1)
+		require.Len(t, texts, busyNameCount+4)
 	}
 }
 

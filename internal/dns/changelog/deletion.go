@@ -52,7 +52,7 @@ func (l *Log) RecordDeletion(ctx context.Context, name catalog.Name, last LastSt
 		return !zone.IsSerialNewer(earlier.SOA.GetSerial(now), last.SOA.GetSerial(now)) && (!earlier.IsSigned || last.IsSigned)
 	}), last)
 	record := deletionRecord{last.SOA, deletions[max(len(deletions)-maxDeletionCount, 0):]}
-	return l.storeItems(ctx, []kv.Item{{Key: l.makeHistoryKey(kv.CatalogZone, []byte(name)), Value: encodeValue(&record)}})
+	return l.storeItems(ctx, kv.ClassCleanup, []kv.Item{{Key: l.makeHistoryKey(kv.CatalogZone, []byte(name)), Value: encodeValue(&record)}})
 }
 
 // ReadDeletions returns the deleted zones of this name, oldest first. The recovery of a shard may have lost them.

@@ -23,7 +23,7 @@ const (
 	// maxSegmentWithParts bounds a segment together with its parts, which a trim deletes at once.
 	maxSegmentWithParts = 16 << 20
 	// A history keeps what is newer than minRetention, and minHistorySize bytes, whatever its catalog.HistoryRetention.
-	// A lack of disk space or memory leaves only the latter.
+	// A lack of disk space or memory overrides the former; see shortage.go.
 	minRetention   = time.Minute
 	minHistorySize = 1 << 20
 	// The default size limit is sizeLimitFactor times the largest size that the zone has had, so that it holds the
@@ -202,15 +202,15 @@ func (l *Log) RecordZoneSize(ctx context.Context, id kv.ZoneID, size int64) erro
 	if size <= minHistorySize {
 		return nil
 	}
-	return l.storeItems(ctx, []kv.Item{{Key: l.makeSizeKey(id), Value: encodeValue(&size)}})
+	return l.storeItems(ctx, kv.ClassSystem, []kv.Item{{Key: l.makeSizeKey(id), Value: encodeValue(&size)}})
 }
 
 // storeItems writes or deletes values unconditionally.
-func (l *Log) storeItems(ctx context.Context, items []kv.Item) error {
+func (l *Log) storeItems(ctx context.Context, class kv.WriteClass, items []kv.Item) error {
 	writes := make([]kv.Write, len(items))
 	for index, item := range items {
 		writes[index] = kv.Write{
-			Kind: kv.WriteLoad, Class: kv.ClassSystem, Shard: item.Key.Shard(l.Catalog.GetState().ShardCount), Items: []kv.Item{item},
+			Kind: kv.WriteLoad, Class: class, Shard: item.Key.Shard(l.Catalog.GetState().ShardCount), Items: []kv.Item{item},
 			SkipsArbiter: true,
 		}
 	}
@@ -271,8 +271,10 @@ func (h *head) isTrimDue(now int64, isShortOfSpace bool) bool {
 	return h.SegmentsSize > minHistorySize && (now >= h.TrimTime || isShortOfSpace)
 }
 
-// trimHistory removes old segments from h, and deletes them. If isShortOfSpace, it ignores the zone's retention and minRetention.
-func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now int64, isShortOfSpace bool) error {
+// trimHistory removes old segments from h, and deletes them. It ignores the zone's retention and minRetention until
+// it has removed excessSize bytes.
+func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now, excessSize int64) error {
+	isShortOfSpace, targetSize := excessSize > 0, h.SegmentsSize-excessSize
 	if !h.isTrimDue(now, isShortOfSpace) {
 		return nil
 	}
@@ -286,9 +288,13 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 		return err
 	}
 	count := uint64(segmentsPerRead)
-	if isShortOfSpace || h.SegmentsSize > sizeLimit && h.TrimTime == 0 {
+	switch {
+	case isShortOfSpace:
+		// The oldest segments may be smaller than the average.
+		count = min(count+uint64(excessSize)*(h.NextSegment-h.FirstSegment)/uint64(h.SegmentsSize), maxTrimmedSegments)
+	case h.SegmentsSize > sizeLimit && h.TrimTime == 0:
 		count = maxTrimmedSegments // The last trim was incomplete, so the history grows faster than it removed.
-	} else if h.SegmentsSize <= sizeLimit && h.TrimTime != 0 {
+	case h.SegmentsSize <= sizeLimit && h.TrimTime != 0:
 		count = 1 // The last trim was complete, so this one probably finds nothing.
 	}
 	keys := l.makeSegmentKeys(served.ID, h.Generation, h.FirstSegment, min(h.NextSegment, h.FirstSegment+count))
@@ -300,7 +306,7 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 		if err = decodeValue(results[index].Value, &batches); len(batches) == 0 {
 			// An interrupted round has deleted it.
 			h.SegmentsSize -= h.SegmentsSize / int64(h.NextSegment-h.FirstSegment)
-		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || h.SegmentsSize <= minHistorySize || !isShortOfSpace &&
+		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || h.SegmentsSize <= minHistorySize || h.SegmentsSize <= targetSize &&
 			(now-last.Time < minRetention.Microseconds() || h.SegmentsSize <= sizeLimit && now-last.Time < retention.GetDuration().Microseconds()) {
 			h.TrimTime = now + time.Second.Microseconds()
 			break

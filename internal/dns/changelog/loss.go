@@ -39,7 +39,7 @@ func (l *Log) copyApex(ctx context.Context, id kv.ZoneID, value []byte, now time
 	if zone.HasOnlyNewSerial(value) {
 		return nil
 	}
-	return l.storeItems(ctx, []kv.Item{{Key: l.makeApexCopyKey(id), Value: encodeValue(&apexCopy{value, now.Unix()})}})
+	return l.storeItems(ctx, kv.ClassSystem, []kv.Item{{Key: l.makeApexCopyKey(id), Value: encodeValue(&apexCopy{value, now.Unix()})}})
 }
 
 // ReadApexCopy returns the apex stripe of a zone as it was before one of its serials, or nil.

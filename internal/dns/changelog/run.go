@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -37,7 +38,7 @@ var delayBounds = [...]float64{0.25, 0.5, 0.75, 1, 1.25, 1.5, 1.75, 2, 2.5, 3, 5
 // Runner runs a Sequencer on a sequencerClock, and counts what it does.
 type Runner struct {
 	Log *Log
-	// Options needs none of Now, OnDelay, OnPause, OnResumption, StartTask and SeriesLength.
+	// Options needs none of Now, OnDelay, OnHistoryLoss, OnPause, OnResumption, StartTask and SeriesLength.
 	Options Options
 	Logger  *slog.Logger
 
@@ -73,6 +74,7 @@ func (r *Runner) Run(ctx context.Context) {
 		r.delayCounts[bucket].Add(uint64(updateCount))
 		r.delaySum.Add(delay.Microseconds() * int64(updateCount))
 	}
+	options.OnHistoryLoss = newLossLogger(r.Logger)
 	warnings := rate.Sometimes{Interval: time.Minute}
 	reportFailure := func(err error) {
 		r.failureCount.Add(1)
@@ -107,9 +109,29 @@ func (r *Runner) Run(ctx context.Context) {
 		} else if ctx.Err() == nil && !errors.Is(err, errSuperseded) {
 			reportFailure(err)
 		}
-		if !isBusy {
+		if isWaitingForSpace(err) {
+			_ = timeutil.Sleep(ctx, spaceRetryDelay)
+		} else if !isBusy {
 			// The pause exceeds the limiter's interval, so that an idle sequencer regains its burst.
 			_ = timeutil.Sleep(ctx, interval*5/4)
+		}
+	}
+}
+
+// newLossLogger returns an Options.OnHistoryLoss that logs once a minute for each zone, and separately for trims, which must not hide a gap.
+func newLossLogger(logger *slog.Logger) func(*catalog.Zone, error) {
+	type loss struct {
+		zone   kv.ZoneID
+		isTrim bool
+	}
+	logged, clearedAt := map[loss]bool{}, time.Now()
+	return func(served *catalog.Zone, cause error) {
+		if time.Since(clearedAt) >= time.Minute {
+			logged, clearedAt = map[loss]bool{}, time.Now()
+		}
+		if key := (loss{served.ID, errors.Is(cause, errTrimmedEarly)}); !logged[key] {
+			logged[key] = true
+			logger.Warn("the history of a zone has lost changes", "zone", served.Name, "error", cause)
 		}
 	}
 }

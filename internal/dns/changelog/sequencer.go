@@ -52,6 +52,8 @@ type Options struct {
 	SignSOA func(ctx context.Context, served *catalog.Zone, soa zone.Record) ([]zone.Record, error)
 	// OnSeal is called when a new serial of the zone can be transferred. It must not block.
 	OnSeal func(kv.ZoneID)
+	// OnHistoryLoss, unless nil, is called when the zone's history has lost changes that its retention would keep.
+	OnHistoryLoss func(served *catalog.Zone, cause error)
 	// TrimWeight, unless 0, is about the bytes of published events from which a journal is trimmed.
 	TrimWeight int
 	// MaxEventMemory, unless 0, is journal.Journals.MaxMemory. A larger round is read twice, and appended in chunks.
@@ -103,8 +105,8 @@ type Sequencer struct {
 	lastResults map[kv.ZoneID]*zoneResults
 	// historyTrims holds each zoneRound.trim between the rounds.
 	historyTrims map[kv.ZoneID]*historyTrim
-	// shortOfSpaceAt is the start of the last round in which a shard has refused history.
-	shortOfSpaceAt time.Time
+	// shortage has a zero refusedAt while the shards admit the history.
+	shortage *shortage
 	// nextRaise holds the time before which a zone gets no serial.
 	nextRaise map[kv.ZoneID]time.Time
 	// inherited lists, in order, the zones that cursor.NextInherited has yet to pass.
@@ -129,6 +131,7 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 	return &Sequencer{
 		log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}, historyTrims: map[kv.ZoneID]*historyTrim{},
 		releaser: releaser{attemptedAt: map[kv.RequestID]time.Time{}, semaphore: make(chan struct{}, maxReleaseTasks)},
+		shortage: newShortage(),
 	}
 }
 
@@ -136,6 +139,7 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 // After ErrZoneDelayed, the round is complete for all other zones.
 func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 	s.followsRaise, s.hasRaised, s.zoneErr = s.hasRaised, false, nil
+	defer func() { s.updateShortage(err) }()
 	if err := s.checkCursor(ctx); err != nil {
 		return false, err
 	}
@@ -438,7 +442,7 @@ func (s *Sequencer) divideRound(
 		parts = append(parts, &zoneRound{
 			log: s.log, options: &s.options, round: round, zone: served, hasEvents: byZone[id] != nil, events: byZone[id], startedAt: now,
 			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound, isOversized: slices.Contains(round.Oversized, id),
-			isBusy: s.isBusy, trim: s.historyTrims[id], wasShortOfSpace: now.Sub(s.shortOfSpaceAt).Abs() < shortageMemory,
+			isBusy: s.isBusy, trim: s.historyTrims[id], shortage: s.shortage, excessSize: s.shortage.excessSizes[id],
 		})
 		delete(s.historyTrims, id)
 		if previous := s.lastResults[id]; previous != nil {
@@ -453,9 +457,7 @@ func (s *Sequencer) divideRound(
 
 func (s *Sequencer) recordResult(part *zoneRound) {
 	id := part.zone.ID
-	if part.isShortOfSpace || part.hasRefusedPart {
-		s.shortOfSpaceAt = part.startedAt
-	}
+	s.recordShortage(part)
 	if part.trim != nil {
 		s.historyTrims[id] = part.trim
 	}

@@ -1,6 +1,7 @@
 package changelog_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -33,49 +35,129 @@ func measureStoredHistory(c *changelogtest.Cluster) (size int) {
 	return size
 }
 
-// newClusterWithoutSpace returns a cluster with 2 MiB of recent history, whose shards then refuse the sequencer's writes of those classes.
-func newClusterWithoutSpace(t *testing.T, refusedClasses ...kv.WriteClass) (c *changelogtest.Cluster, serial uint32) {
-	c = changelogtest.NewCluster(t)
+// spaceTimeout is the time for which a refused round is repeated.
+const spaceTimeout = 10 * time.Minute
+
+// clusterWithoutSpace has 3 MiB of recent history from firstSerial to serial. Its shards then refuse the sequencer's writes of refusedClasses.
+type clusterWithoutSpace struct {
+	*changelogtest.Cluster
+	refusedClasses      []kv.WriteClass
+	firstSerial, serial uint32
+	// losses has the calls of Options.OnHistoryLoss.
+	losses []error
+}
+
+func newClusterWithoutSpace(t *testing.T, refusedClasses ...kv.WriteClass) *clusterWithoutSpace {
+	c := &clusterWithoutSpace{Cluster: changelogtest.NewCluster(t)}
 	view := c.Memory.NewView()
-	c.Sequencer = c.NewSequencer(view)
-	for number := 1; measureStoredHistory(c) < 2<<20; number++ {
-		replaceTexts(c, number)
-		c.RunRounds(2)
-		c.ClockOffset -= 3 * time.Second / 2
-	}
-	c.RunRounds(3)
-	serial, _ = c.Transfer()
 	view.WriteHook = func(write kv.Write) kvtest.Fault {
-		if slices.Contains(refusedClasses, write.Class) && write.Key.Zone() == c.Zone.ID.GetChangelogZone() {
+		if slices.Contains(c.refusedClasses, write.Class) && write.Key.Zone() == c.Zone.ID.GetChangelogZone() {
 			return kvtest.RefuseForSpace
 		}
 		return kvtest.NoFault
 	}
-	return c, serial
+	c.OnHistoryLoss = func(_ *catalog.Zone, cause error) { c.losses = append(c.losses, cause) }
+	c.Sequencer = c.NewSequencer(view)
+	c.firstSerial, _ = c.Transfer()
+	for number := 1; measureStoredHistory(c.Cluster) < 3<<20; number++ {
+		c.publishTexts(number)
+	}
+	c.RunRounds(3)
+	c.serial, _ = c.Transfer()
+	c.refusedClasses = refusedClasses
+	return c
 }
 
-func TestNewHistoryReplacesTheOldestOnFullDisks(t *testing.T) {
-	c, serial := newClusterWithoutSpace(t, kv.ClassClient)
-	text := replaceTexts(c, 0)
-	c.RunRounds(3)
-	require.InDelta(t, 1<<20, measureStoredHistory(c), 1<<17)
-	actual, err := describeHistory(t, c, serial)
+func (c *clusterWithoutSpace) publishTexts(number int) {
+	replaceTexts(c.Cluster, number)
+	c.RunRounds(2)
+	c.ClockOffset -= 3 * time.Second / 2
+}
+
+// makeLargeRound leaves 2 MiB of changes in the journals, and returns the last text.
+func (c *clusterWithoutSpace) makeLargeRound() (text string) {
+	for number := range 40 {
+		text = replaceTexts(c.Cluster, 1000+number)
+	}
+	return text
+}
+
+func (c *clusterWithoutSpace) requireHistory(t *testing.T, serial uint32, text string) {
+	t.Helper()
+	actual, err := describeHistory(t, c.Cluster, serial)
 	require.NoError(t, err)
 	require.Equal(t, replacedNameCount, strings.Count(actual, "+"+text))
 }
 
+func TestShortShortageKeepsTheWholeHistory(t *testing.T) {
+	for _, refusedClasses := range [][]kv.WriteClass{{kv.ClassClient}, {kv.ClassClient, kv.ClassReplacement}} {
+		c := newClusterWithoutSpace(t, refusedClasses...)
+		text := replaceTexts(c.Cluster, 0)
+		c.RunRounds(3)
+		c.requireHistory(t, c.firstSerial, text)
+		require.Empty(t, c.losses)
+	}
+}
+
+func TestNewHistoryReplacesAsMuchOfTheOldest(t *testing.T) {
+	c := newClusterWithoutSpace(t, kv.ClassClient)
+	for number := range 40 {
+		c.publishTexts(1000 + number)
+	}
+	size := measureStoredHistory(c.Cluster)
+	require.InDelta(t, 4<<20, size, 1<<17)
+	// Each of these segments is a tenth of an old one.
+	for number := range 30 {
+		for index := range replacedNameCount / 10 {
+			c.SetText(fmt.Sprintf("%0250d", 2000+number), fmt.Sprint("n", index))()
+		}
+		c.RunRounds(1)
+		require.InDelta(t, size, measureStoredHistory(c.Cluster), 1<<16)
+	}
+	text := replaceTexts(c.Cluster, 0)
+	c.RunRounds(3)
+	c.requireHistory(t, c.serial, text)
+	require.ErrorContains(t, errors.Join(c.losses...), "its oldest changes are deleted")
+}
+
+func TestLargeRoundIsStoredWhileGrowthIsRefused(t *testing.T) {
+	c := newClusterWithoutSpace(t, kv.ClassClient)
+	text := c.makeLargeRound()
+	c.RunRounds(3)
+	c.requireHistory(t, c.serial, text)
+	require.InDelta(t, 4<<20, measureStoredHistory(c.Cluster), 1<<17)
+}
+
+func TestLargeRoundWaitsWhileEveryUpdateIsRefused(t *testing.T) {
+	c := newClusterWithoutSpace(t, kv.ClassClient, kv.ClassReplacement)
+	size, text := measureStoredHistory(c.Cluster), c.makeLargeRound()
+	for range 5 {
+		_, err := c.Sequencer.RunRound(t.Context())
+		require.ErrorIs(t, err, kv.ErrDiskFull)
+		require.InDelta(t, size, measureStoredHistory(c.Cluster), 1<<12)
+		c.ClockOffset += spaceTimeout / 5
+	}
+	c.refusedClasses = nil
+	c.RunRounds(3)
+	c.requireHistory(t, c.firstSerial, text)
+	require.Empty(t, c.losses)
+}
+
 func TestHistoryWithoutSpaceForcesAFullTransfer(t *testing.T) {
-	c, previousSerial := newClusterWithoutSpace(t, kv.ClassClient, kv.ClassReplacement)
-	text := replaceTexts(c, 0)
+	c := newClusterWithoutSpace(t, kv.ClassClient, kv.ClassReplacement)
+	size, text := measureStoredHistory(c.Cluster), c.makeLargeRound()
 	_, err := c.Sequencer.RunRound(t.Context())
-	require.ErrorIs(t, err, changelog.ErrZoneDelayed)
 	require.ErrorIs(t, err, kv.ErrDiskFull)
+	c.ClockOffset += spaceTimeout
+	_, err = c.Sequencer.RunRound(t.Context())
+	require.ErrorIs(t, err, changelog.ErrZoneDelayed)
+	require.ErrorIs(t, errors.Join(c.losses...), kv.ErrDiskFull)
 	c.RunRounds(6)
-	require.InDelta(t, 1<<20, measureStoredHistory(c), 1<<17)
-	_, err = describeHistory(t, c, previousSerial)
+	require.InDelta(t, size, measureStoredHistory(c.Cluster), 1<<17)
+	_, err = describeHistory(t, c.Cluster, c.serial)
 	require.ErrorIs(t, err, changelog.ErrNoHistory)
 	serial, texts := c.Transfer()
-	require.Greater(t, serial, previousSerial)
+	require.Greater(t, serial, c.serial)
 	require.Equal(t, slices.Repeat([]string{text}, replacedNameCount), texts)
 	c.RunRounds(6)
 	laterSerial, _ := c.Transfer()
@@ -97,17 +179,4 @@ func TestJournalIsTrimmedAfterItsLastLargeRound(t *testing.T) {
 		size += len(item.Value)
 	}
 	require.Less(t, size, 32<<10)
-}
-
-func TestRoundBeyondTheMinimalHistoryIsDroppedOnFullDisks(t *testing.T) {
-	c, previousSerial := newClusterWithoutSpace(t, kv.ClassClient)
-	for number := range 40 {
-		replaceTexts(c, number)
-	}
-	_, err := c.Sequencer.RunRound(t.Context())
-	require.ErrorIs(t, err, kv.ErrDiskFull)
-	c.RunRounds(6)
-	require.InDelta(t, 1<<20, measureStoredHistory(c), 1<<17)
-	serial, _ := c.Transfer()
-	require.Greater(t, serial, previousSerial)
 }

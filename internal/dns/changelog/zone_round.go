@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -13,9 +14,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
-
-// maxSystemSegmentSize holds a full tail and a change of the serial. Such a segment is never refused, so that an interrupted history can be sealed.
-const maxSystemSegmentSize = 4 * maxTailSize
 
 var errFixedSerial = errors.New("the zone's serial is set by its primary or its external signer")
 
@@ -55,12 +53,14 @@ type zoneRound struct {
 	nextApex []byte
 
 	hasTriedRaise, hasSealed bool
-	// isShortOfSpace says that a shard has refused a segment or a part as growth, and wasShortOfSpace that one has done so lately.
-	isShortOfSpace, wasShortOfSpace bool
-	// addedSize is about the bytes that advanceHead adds to the history.
-	addedSize int
-	// defersParts says that storeSegments writes no part. A refusal of one then only sets hasRefusedPart.
-	defersParts, hasRefusedPart bool
+	// shortage is shared by the parts of the round. isShortOfSpace says that a shard has refused a segment or a part as growth.
+	shortage       *shortage
+	isShortOfSpace atomic.Bool
+	// excessSize is the bytes that trimExcess has yet to delete. It is negative after the deletion of a larger segment.
+	excessSize      int64
+	hasTrimmedEarly bool
+	// defersParts says that storeSegments writes no part.
+	defersParts bool
 	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
 	err, raiseErr, historyErr error
 }
@@ -78,37 +78,31 @@ func isZoneError(err error) bool {
 
 // isTooLarge reports whether err says that the history has no room for the changes of a round.
 func isTooLarge(err error) bool {
-	return errors.Is(err, errOversized) || errors.Is(err, kv.ErrDiskFull)
+	return errors.Is(err, errOversized) || errors.Is(err, errSpaceTimeout)
 }
 
-// storeSegments stores segments and the parts of the round as growth. Where the shards refuse that, they replace the oldest history, which advanceHead
-// then deletes. It returns kv.ErrDiskFull if there is no room for that either.
+// storeSegments stores segments and the parts of the round.
 func (z *zoneRound) storeSegments(ctx context.Context, segments []kv.Item) error {
-	err := z.storeInClass(ctx, segments, kv.ClassClient)
-	if !errors.Is(err, kv.ErrDiskFull) {
-		return err
+	getSize, forcedSize := func(segment kv.Item) int { return len(segment.Value) }, 0
+	for _, segment := range segments {
+		forcedSize += getSize(segment)
 	}
-	if z.isShortOfSpace = true; z.exceedsMinHistory() {
-		return err
+	if forcedSize <= maxSystemSegmentSize {
+		forcedSize = 0
 	}
-	class := kv.ClassReplacement
-	if len(segments) == 1 && len(segments[0].Value) <= maxSystemSegmentSize && len(z.effect.parts) == 0 {
-		class = kv.ClassSystem
-	}
-	return z.storeInClass(ctx, segments, class)
-}
-
-// exceedsMinHistory reports whether the round has added more to the history than full disks keep of it. Such a round could take
-// the room that a compaction needs.
-func (z *zoneRound) exceedsMinHistory() bool { return z.addedSize > minHistorySize }
-
-func (z *zoneRound) storeInClass(ctx context.Context, segments []kv.Item, class kv.WriteClass) error {
 	var errs [2]error
 	z.log.runAll(len(errs), func(index int) {
 		if index == 0 {
-			errs[index] = z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, class, z.storeRound)
+			errs[index] = z.storeInAdmittedClass(forcedSize, func(class kv.WriteClass) error {
+				for _, batch := range splitForClass(segments, class, getSize) {
+					if err := z.log.storeSegments(ctx, z.zone.ID, z.head.version, batch, class, z.storeRound); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
 		} else if !z.defersParts {
-			errs[index] = z.storeParts(ctx, class)
+			errs[index] = z.storeParts(ctx)
 		}
 	})
 	return cmp.Or(errs[:]...)
@@ -152,7 +146,10 @@ func (z *zoneRound) run(ctx context.Context) {
 	if z.loadHead(ctx); z.err == nil && z.isOversized && z.head.Round < z.round.Round {
 		z.err = errOversized
 	} else if z.err == nil {
-		z.err = z.advanceHead(ctx)
+		if z.err = z.advanceHead(ctx); z.err == nil {
+			z.effect.parts = nil // The head lists them, so no later error may discard them.
+			z.err = z.trimExcess(ctx)
+		}
 	}
 	if z.err != nil && len(z.effect.parts) > 0 && errors.Is(z.storeRound(), errSuperseded) {
 		z.discardParts(ctx)
@@ -170,11 +167,6 @@ func (z *zoneRound) run(ctx context.Context) {
 		z.hasSealed = true
 	default:
 		z.head.interrupt(z.round, z.getVisibleSerial())
-	}
-	if z.isShortOfSpace {
-		if z.err = z.log.trimHistory(ctx, &z.head, z.zone, z.round.Time, true); z.err != nil && !isZoneError(z.err) {
-			return
-		}
 	}
 	if z.err = z.writeHead(ctx); z.err == nil {
 		z.discardParts(ctx)
@@ -228,12 +220,12 @@ func (z *zoneRound) advanceHead(ctx context.Context) error {
 			return err
 		}
 		h.finishRound(z.round, z.effect, z.getVisibleSerial())
-		z.addedSize = measureBatches(h.Tail)
 		segments = z.log.moveTailToSegments(h, z.zone.ID)
 	} else if err := z.repeatParts(ctx); err != nil {
 		return err
 	}
-	if !isChanged || len(z.effect.parts) == 0 || z.wasShortOfSpace {
+	// During a shortage the head waits for the parts, so that no reader waits for one that is refused.
+	if !isChanged || len(z.effect.parts) == 0 || z.shortage.isActive(z.startedAt) {
 		return z.storeHead(ctx, stored, segments, isChanged)
 	}
 	// The slowest shard takes about as long for its part as the other writes do together, so the head does not wait for it.
@@ -242,26 +234,16 @@ func (z *zoneRound) advanceHead(ctx context.Context) error {
 	z.log.runAll(len(errs), func(index int) {
 		if index == 0 {
 			errs[index] = z.storeHead(ctx, stored, segments, isChanged)
-		} else if errs[index] = z.storeParts(ctx, kv.ClassClient); errors.Is(errs[index], kv.ErrDiskFull) {
-			if z.hasRefusedPart = true; !z.exceedsMinHistory() {
-				errs[index] = z.storeParts(ctx, kv.ClassReplacement)
-			}
+		} else {
+			errs[index] = z.storeParts(ctx)
 		}
 	})
-	z.isShortOfSpace = z.isShortOfSpace || z.hasRefusedPart
 	if errs[0] == nil && isZoneError(errs[1]) {
 		// The history is interrupted after the head that lists the missing part, and after the serial of that head.
 		z.storedHead = new(*h)
 		z.readApex(ctx)
 	}
-	if err := cmp.Or(errs[:]...); err != nil || !z.hasRefusedPart {
-		return err
-	}
-	// The shards may now refuse every update, so no later round would make room.
-	if err := z.log.trimHistory(ctx, h, z.zone, z.round.Time, true); err != nil {
-		return err
-	}
-	return z.writeHead(ctx)
+	return cmp.Or(errs[:]...)
 }
 
 // storeHead completes advanceHead, which has made z.head and segments from stored.
@@ -281,9 +263,6 @@ func (z *zoneRound) storeHead(ctx context.Context, stored head, segments []kv.It
 			raised, z.raiseErr = z.raiseSerial(ctx)
 		}
 	})
-	if z.isShortOfSpace && err == nil && trimErr == nil {
-		trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time, true)
-	}
 	h.applyTrim(&stored, &trimmed)
 	if err = cmp.Or(err, trimErr); err == nil && raised != nil {
 		isSealed := h.sealAhead(z.round, z.zone, raised, z.options.Now())
@@ -312,14 +291,14 @@ func (h *head) applyTrim(before, after *head) {
 // advanceTrim trims h, the stored head. In a busy zone it leaves that to a task, whose result a later round takes.
 func (z *zoneRound) advanceTrim(ctx context.Context, h *head) error {
 	if z.trim == nil && (!z.isBusy || z.options.StartTask == nil || !h.isTrimDue(z.round.Time, false)) {
-		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, false)
+		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, 0)
 	}
 	if z.trim == nil {
 		trim, log, served, now := &historyTrim{before: *h, after: make(chan head, 1)}, z.log, z.zone, z.round.Time
 		z.trim = trim
 		z.options.StartTask(func(ctx context.Context) {
 			trimmed := trim.before
-			trim.hasFailed = log.trimHistory(ctx, &trimmed, served, now, false) != nil
+			trim.hasFailed = log.trimHistory(ctx, &trimmed, served, now, 0) != nil
 			trim.after <- trimmed
 		})
 	}
@@ -328,7 +307,7 @@ func (z *zoneRound) advanceTrim(ctx context.Context, h *head) error {
 	}
 	trim, after := z.trim, <-z.trim.after
 	if z.trim = nil; trim.hasFailed {
-		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, false)
+		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, 0)
 	}
 	if h.Generation == trim.before.Generation && h.FirstSegment == trim.before.FirstSegment {
 		h.applyTrim(&trim.before, &after)

@@ -90,7 +90,7 @@ func (w *compactWriter) putMessage(m *message, lastPositions []diskPosition) {
 		}
 		w.putHeader(kindNotice, m)
 		w.PutNumbers(n.Term, uint64(n.Striped), uint64(n.SentAt), uint64(n.CurrentCount), uint64(len(positions)))
-		w.PutFlags(n.Quiescent, n.NeedsCatchUp, repeatsPositions, n.IsHeartbeat)
+		w.PutFlags(n.Quiescent, n.NeedsCatchUp, repeatsPositions, n.IsHeartbeat, n.IsNeeded)
 		for _, position := range positions {
 			w.putPosition(position)
 		}
@@ -130,7 +130,7 @@ func (r *compactReader) readMessage(m *message, lastPositions []diskPosition) {
 		n := &notice{Term: r.ReadNumber(), Striped: kv.Index(r.ReadNumber()), SentAt: r.readDuration(), CurrentCount: int(r.ReadNumber())}
 		m.Notice, n.DiskPositions = n, makeSlice[diskPosition](r.ReadCount(1))
 		repeatsPositions := false
-		r.ReadFlags(&n.Quiescent, &n.NeedsCatchUp, &repeatsPositions, &n.IsHeartbeat)
+		r.ReadFlags(&n.Quiescent, &n.NeedsCatchUp, &repeatsPositions, &n.IsHeartbeat, &n.IsNeeded)
 		for index := range n.DiskPositions {
 			n.DiskPositions[index] = r.readPosition()
 		}

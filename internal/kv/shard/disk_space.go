@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,8 @@ const (
 	// record and history, whose space only a compaction returns.
 	PressureRefusesUpdates
 	// PressureFull protects a member whose group still has room. It takes no log entries of data shards, as if they were lost,
-	// and gives up its leaderships. It keeps answering lookups, and catches up once it has room.
+	// and gives up its leaderships. It keeps answering lookups, and catches up once it has room. On a quorum it makes the leader refuse
+	// every value except those of kv.ClassCleanup, and the members of listNeededVoters take the remaining entries.
 	PressureFull
 )
 
@@ -71,34 +73,75 @@ func getZone(write *kv.Write) kv.ZoneID {
 
 // updatePressure takes the last reports of the home group and of the cells. cells may be nil.
 func (p *writePipeline) updatePressure(cells *cellGate) {
-	p.quorumPressure, p.isCellShortOfMemory = p.progress.getQuorumPressure(), false
-	if p.store.isFull() {
-		p.quorumPressure = PressureFull
-	}
+	p.quorumPressure, p.cellPressure, p.isCellShortOfMemory = p.progress.getQuorumPressure(), PressureNone, false
 	if cells != nil {
 		ofAnyMember, ofQuorum := cells.GetPressure(p.env.now)
-		p.quorumPressure, p.isCellShortOfMemory = max(p.quorumPressure, DiskPressure(ofQuorum)), ofAnyMember != cellwire.HasMemory
+		p.cellPressure, p.isCellShortOfMemory = DiskPressure(ofQuorum), ofAnyMember != cellwire.HasMemory
 	}
 }
 
-// hasRoomForChanges reports whether the disks of the members admit write, which makes changes.
-func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bool {
-	switch {
-	case p.store.shard == kv.CatalogShard || write.Class == kv.ClassCleanup || write.Class == kv.ClassSystem:
+// admitBySpace reports whether w, which makes changes, may be proposed. DiskFull is a statement about the group. A leader whose own
+// disk is full therefore drops a write that the group has room for, and its sender resends it to the successor.
+func (p *writePipeline) admitBySpace(w *write, changes []kv.Item) bool {
+	switch class := w.Write.Class; {
+	case !p.hasRoomForChanges(w.Write, changes):
+		p.complete(w, DiskFull)
+	case p.store.isFull() && class != kv.ClassCleanup && class != kv.ClassSystem:
+		p.env.Counters.DroppedWrites.Add(1)
+		p.release(w)
+	default:
 		return true
+	}
+	return false
+}
+
+// hasRoomForChanges reports whether the members admit write, which makes changes. The cells count only if they store one of those.
+func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bool {
+	pressure := p.quorumPressure
+	if p.cellPressure > pressure && slices.ContainsFunc(changes, func(change kv.Item) bool { return change.Key.IsInCells() }) {
+		pressure = p.cellPressure
+	}
+	switch {
+	case p.store.shard == kv.CatalogShard || write.Class == kv.ClassCleanup:
+		return true
+	case write.Class == kv.ClassSystem:
+		return pressure < PressureFull || !storesValue(changes)
 	case write.Class == kv.ClassImport:
-		return p.progress.countUnderPressure(PressureRefusesImports) == 0 && !p.isCellShortOfMemory ||
-			!slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
-	case p.quorumPressure == PressureRefusesGrowth && write.Class == kv.ClassClient:
+		return p.progress.countUnderPressure(PressureRefusesImports) == 0 && !p.isCellShortOfMemory || !storesValue(changes)
+	case pressure == PressureRefusesGrowth && write.Class == kv.ClassClient:
 		return p.getGrowth(getZone(write), changes) <= 0
 	default:
-		return p.quorumPressure < PressureRefusesUpdates
+		return pressure < PressureRefusesUpdates
 	}
+}
+
+func storesValue(changes []kv.Item) bool {
+	return slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
+}
+
+// listNeededVoters returns, while a quorum is full, the voters that take log entries nevertheless: the leader, those with room, and
+// then those that have applied the most. Without them no leader could start its term, and no zone could be deleted.
+func (t *progressTracker) listNeededVoters() (voters []RaftID) {
+	if t.env.options.GetFormat() < kv.Format5 || t.getQuorumPressure() != PressureFull {
+		return nil
+	}
+	var full []RaftID
+	for _, voter := range t.store.Membership.Voters {
+		switch peer := t.getPeer(voter.ID); {
+		case peer.measureSilence(t.env.now) >= t.env.tuning.getSlowTick():
+		case voter.ID == t.store.ID || peer.DiskPressure != PressureFull:
+			voters = append(voters, voter.ID)
+		default:
+			full = append(full, voter.ID)
+		}
+	}
+	slices.SortStableFunc(full, func(a, b RaftID) int { return cmp.Compare(t.getPeer(b).Applied, t.getPeer(a).Applied) })
+	return append(voters, full...)[:kv.Quorum]
 }
 
 // hasRoomForLargeWrite admits one large write at a time under pressure. The writes in flight must fit between two levels.
 func (p *writePipeline) hasRoomForLargeWrite() bool {
-	return p.largeBytes == 0 || p.largeBytes < maxLargeBytes && p.quorumPressure == PressureNone
+	return p.largeBytes == 0 || p.largeBytes < maxLargeBytes && max(p.quorumPressure, p.cellPressure) == PressureNone
 }
 
 // getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or PressureNone without

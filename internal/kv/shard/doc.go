@@ -75,9 +75,8 @@
 // # Resources
 //
 // A leader refuses imports, then updates that enlarge a value, and then all updates, as the members run short of disk space (disk_space.go)
-// or memory (memory_pressure.go). While growth is refused, new history replaces a zone's oldest, whatever its retention. Changes that the
-// history cannot store cost the secondaries a full transfer. A zone can always be deleted. A server that refuses imports also receives no
-// shard, and gives up a move that it has begun.
+// or memory (memory_pressure.go). The memory of a cell counts only for the keys that cells store. Package changelog says what a refusal means
+// for a zone's history. A zone can always be deleted. A server that refuses imports also receives no shard, and gives up a move that it has begun.
 //
 // A shard keeps at most maxReceipts receipts. Beyond that it drops the oldest early, and refuses the messages that were signed that long
 // ago.

@@ -24,6 +24,8 @@ type follower struct {
 	next, last report
 	// currentCount is the leader's count of voters that are up to date.
 	currentCount int
+	// isNeeded is notice.IsNeeded of the last notice.
+	isNeeded bool
 	// awaited is the last entry whose acknowledgement and report the leader may be waiting for, and
 	// acknowledged the last that was acknowledged. unsyncedSize measures the entries after awaited.
 	awaited, acknowledged kv.Index
@@ -116,7 +118,7 @@ func (f *follower) tick(canCampaign bool) (isBusy, hasLostCampaign bool) {
 
 // handleNotice takes a notice of the current term. A heartbeat is answered only if shouldEcho.
 func (f *follower) handleNotice(n *notice, shouldEcho bool) {
-	f.isQuiescent, f.currentCount = n.Quiescent && f.store.isServing, n.CurrentCount
+	f.isQuiescent, f.currentCount, f.isNeeded = n.Quiescent && f.store.isServing, n.CurrentCount, n.IsNeeded
 	if shouldEcho {
 		f.next.Echo = max(f.next.Echo, n.SentAt)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -247,9 +248,11 @@ func (l *leader) sendNotices() {
 			common.DiskPositions = append(common.DiskPositions, seen)
 		}
 	}
+	neededVoters := l.progress.listNeededVoters()
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if RaftID(id) != l.store.ID {
 			addressed := common
+			addressed.IsNeeded = slices.Contains(neededVoters, RaftID(id))
 			addressed.NeedsCatchUp = progress.State == tracker.StateSnapshot
 			if !l.needsReport(RaftID(id)) {
 				addressed.SentAt = 0

@@ -171,6 +171,8 @@ type notice struct {
 	DiskPositions []diskPosition
 	// IsHeartbeat says that the notice replaces Raft's heartbeat.
 	IsHeartbeat bool `cbor:"-"`
+	// IsNeeded says that the member must take log entries even if its disk is full. It needs kv.Format5.
+	IsNeeded bool `cbor:"-"`
 }
 
 // report goes from a member to the leader.

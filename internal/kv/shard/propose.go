@@ -34,9 +34,10 @@ type proposals struct {
 	open             openEntry
 	// evaluating is the write whose evaluation is running.
 	evaluating *write
-	// quorumPressure and isCellShortOfMemory date from the last evaluation of the queue.
-	quorumPressure      DiskPressure
-	isCellShortOfMemory bool
+	// quorumPressure is that of the home group, and cellPressure that of the cell groups. They and isCellShortOfMemory date from the
+	// last evaluation of the queue.
+	quorumPressure, cellPressure DiskPressure
+	isCellShortOfMemory          bool
 }
 
 func (p *writePipeline) hasWork() bool {
@@ -122,8 +123,7 @@ func (p *writePipeline) buildCommand(w *write, index kv.Index) *command {
 			return nil
 		}
 	case kv.WriteLoad:
-		if !p.hasRoomForChanges(w.Write, w.Write.Items) {
-			p.complete(w, DiskFull)
+		if !p.admitBySpace(w, w.Write.Items) {
 			return nil
 		}
 		p.addValues(w, w.Write.Items, index)
@@ -179,8 +179,7 @@ func (p *writePipeline) evaluate(w *write, c *command, index kv.Index) bool {
 	if !isComplete || p.open.hasConflict {
 		return false
 	}
-	if !p.hasRoomForChanges(w.Write, effect.Changes) {
-		p.complete(w, DiskFull)
+	if !p.admitBySpace(w, effect.Changes) {
 		return false
 	}
 	c.Result = Result{Outcome: effect.Outcome, Version: effect.Version, Output: effect.Output}

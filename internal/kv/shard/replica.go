@@ -145,7 +145,7 @@ func (r *replica) step(m *raftpb.Message) {
 		r.follower.lastAcknowledgement = logPosition{}
 	case raftpb.MsgApp:
 		r.follower.recordLeaderContact(m.GetTerm())
-		if len(m.GetEntries()) > 0 && r.store.isFull() {
+		if len(m.GetEntries()) > 0 && r.store.isFull() && !r.follower.isNeeded {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -33,8 +33,9 @@ type Cluster struct {
 	Zone        *catalog.Zone
 	// ClockOffset is added to the clock of each Sequencer. RunRounds raises it by a second for each round.
 	ClockOffset time.Duration
-	// MaxEventMemory, MaxBacklog and DelegationRate are the options of each new Sequencer.
+	// MaxEventMemory, MaxBacklog, DelegationRate and OnHistoryLoss are the options of each new Sequencer.
 	MaxEventMemory, MaxBacklog, DelegationRate int
+	OnHistoryLoss                              func(*catalog.Zone, error)
 
 	t testing.TB
 }
@@ -78,7 +79,7 @@ func NewClusterOfSize(t testing.TB, serverCount int) *Cluster {
 func (c *Cluster) NewSequencer(store kv.Store) *changelog.Sequencer {
 	return changelog.NewSequencer(&changelog.Log{Store: store, Scanner: c.Memory, Catalog: c.Catalog, IsSequential: true}, changelog.Options{
 		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, Commit: c.Coordinator.Commit, OnSeal: func(kv.ZoneID) {},
-		MaxEventMemory: c.MaxEventMemory, MaxBacklog: c.MaxBacklog, DelegationRate: c.DelegationRate,
+		MaxEventMemory: c.MaxEventMemory, MaxBacklog: c.MaxBacklog, DelegationRate: c.DelegationRate, OnHistoryLoss: c.OnHistoryLoss,
 	})
 }
 

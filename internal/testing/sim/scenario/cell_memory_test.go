@@ -36,6 +36,7 @@ func TestCellWithoutMemoryRefusesImportsAndThenGrowth(t *testing.T) {
 
 	c.setMemoryPressure(cellwire.RefusesGrowth, c.R)
 	c.expect(errors.Is(c.storeLargeValue(1, 0).Err, kv.ErrDiskFull), "a new value is refused")
+	c.expect(c.storeHistory() == nil, "the history, which no cell stores, grows")
 	c.expect(c.storeLargeValue(0, stored.Version).Err == nil, "a deletion is admitted")
 	c.expect(c.readInCell(c.P, c.Q, c.R), "the members still answer")
 

@@ -142,6 +142,58 @@ func TestMembersWithFullDisksTakeNoEntriesUntilTheyHaveRoom(t *testing.T) {
 	c.verify()
 }
 
+// storeHistory adds a value to the history of a zone, as the sequencer does.
+func (c *cluster) storeHistory() (err error) {
+	write := kv.Write{
+		Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: kv.MakeShardKey(kv.ZoneID(2).GetChangelogZone(), dataShard, 1, 0),
+		Data: make([]byte, 100),
+	}
+	c.await("a response", c.start(c.writer, func() bool {
+		err = c.writer.Write(c.t.Context(), write)[0].Err
+		return true
+	}))
+	return err
+}
+
+// The group is quiescent, so the write arrives before the heartbeat that transfers the leadership.
+func TestFullLeaderLeavesAWriteToItsSuccessor(t *testing.T) {
+	c := newCluster(t)
+	c.write()
+	c.RunFor(5 * time.Second)
+	leader := c.getLeader()
+	applied := getStatus(leader).Applied
+	leader.Disk.Pressure = shard.PressureFull
+	require.NoError(t, c.storeHistory())
+	require.NotEqual(t, leader.ID, c.getLeader().ID)
+	require.Equal(t, applied, getStatus(leader).Applied)
+}
+
+func TestFullQuorumCommitsOnlyCleanup(t *testing.T) {
+	for fullCount := kv.Quorum; fullCount <= kv.GroupSize; fullCount++ {
+		c := newCluster(t)
+		full := []*world.Server{c.A, c.B, c.C, c.D, c.E}[:fullCount]
+		c.setPressure(shard.PressureFull, c.A, c.B)
+		c.write()
+		lagging := getStatus(c.B).Applied
+		c.setPressure(shard.PressureFull, full...)
+		for range 2 {
+			c.RunFor(15 * time.Second)
+			require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 100), kv.ErrDiskFull)
+			require.ErrorIs(t, c.submitOfClass(kv.ClassSystem, 100), kv.ErrDiskFull)
+			require.NoError(t, c.submitOfClass(kv.ClassSystem, 0))
+			require.NoError(t, c.submitOfClass(kv.ClassCleanup, 100))
+			require.Equal(t, lagging, getStatus(c.B).Applied, "a member that the quorum does not need")
+			for _, server := range c.Servers {
+				server.Crash()
+				server.Start()
+			}
+		}
+		c.setPressure(shard.PressureNone, full...)
+		c.AwaitConvergence()
+		c.verify()
+	}
+}
+
 func TestMemberWithAFullDiskPostponesItsCatchUp(t *testing.T) {
 	c := newCluster(t)
 	c.setPressure(shard.PressureFull, c.E)
