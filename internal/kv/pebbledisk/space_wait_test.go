@@ -26,10 +26,10 @@ type smallDisk struct {
 	failures   chan error
 }
 
-func openSmallDisk(t *testing.T) *smallDisk {
+func openSmallDisk(t *testing.T, memoryBytes int) *smallDisk {
 	t.Helper()
 	directory := t.TempDir()
-	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); errors.Is(err, unix.EPERM) {
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64m"); errors.Is(err, unix.EPERM) {
 		testutil.SkipOutsideCI(t, "mounting a tmpfs needs CAP_SYS_ADMIN")
 	} else {
 		require.NoError(t, err)
@@ -38,7 +38,7 @@ func openSmallDisk(t *testing.T) *smallDisk {
 	d := &smallDisk{fillerPath: filepath.Join(directory, "filler"), stopping: make(chan struct{}), failures: make(chan error, 100)}
 	var err error
 	d.Disk, err = Open(Options{
-		DataDirectory: filepath.Join(directory, "data"), MarkerPath: filepath.Join(t.TempDir(), "marker"), MemoryBytes: 256 << 10,
+		DataDirectory: filepath.Join(directory, "data"), MarkerPath: filepath.Join(t.TempDir(), "marker"), MemoryBytes: memoryBytes,
 		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { d.failures <- err }, Stopping: d.stopping,
 		OnPressureChange: func() { d.isFull.Store(true) },
 		getDiskUsage:     func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: 1 << 40}, nil },
@@ -83,7 +83,7 @@ func (d *smallDisk) requireValuesAfterRestart(t *testing.T, expectedCount int) {
 // A small value is written together with its sync, and a large one before. The last of the small values are only in the log.
 func TestWritesWaitForSpace(t *testing.T) {
 	for valueSize, valueCount := range map[int]int{5000: 200, 100_000: 20} {
-		d, result := openSmallDisk(t), make(chan error)
+		d, result := openSmallDisk(t, 256<<10), make(chan error)
 		d.fill(t, 0)
 		go func() { result <- d.storeValues(valueCount, valueSize) }()
 		d.waitUntilFull(t)
@@ -94,7 +94,7 @@ func TestWritesWaitForSpace(t *testing.T) {
 }
 
 func TestStopEndsTheWaitForSpace(t *testing.T) {
-	d := openSmallDisk(t)
+	d := openSmallDisk(t, 256<<10)
 	d.fill(t, 0)
 	go func() { _ = d.storeValues(200, 5000) }() // The failure blocks it.
 	d.waitUntilFull(t)
@@ -103,11 +103,13 @@ func TestStopEndsTheWaitForSpace(t *testing.T) {
 }
 
 func TestCompactionThatDoesNotFitIsAbandoned(t *testing.T) {
-	const valueCount = 150
-	d := openSmallDisk(t)
+	const valueCount = 60
+	// These write buffers make too few tables for Pebble to compact by itself.
+	d := openSmallDisk(t, 4<<20)
 	for range 2 {
 		require.NoError(t, errors.Join(d.storeValues(valueCount, 50_000), d.database.Flush()))
 	}
+	d.database.TestOnlyWaitForCleaning()
 	d.fill(t, 512<<10)
 	require.ErrorIs(t, d.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false), errCompactionLacksSpace)
 	require.NoError(t, d.storeValues(valueCount+1, 100))
