@@ -8,7 +8,8 @@
 
 **Fix.** [The design](../history-under-pressure.md) stores such a round, or repeats it while the journals keep its changes.
 
-**Cost.** While a round waits, no zone gets a serial, and full transfers fail as with an unavailable shard. A round that has waited for 10 minutes is still dropped, and the log says so.
+**Cost.** While a round waits, no zone gets a serial, and full transfers fail as with an unavailable shard. A round that has waited for 30 s is still dropped, and the log says so.
 
 **Tests.** `TestShortShortageKeepsTheWholeHistory`, `TestLargeRoundIsStoredWhileGrowthIsRefused`, `TestLargeRoundWaitsWhileEveryUpdateIsRefused` and `TestRefusedPartsWaitForSpace`.
 They replace `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestRoundBeyondTheMinimalHistoryIsDroppedOnFullDisks`, which required the loss. `TestHistoryWithoutSpaceForcesAFullTransfer` now covers the timeout.
+On real processes, three disks reached the third level three times under 60 updates of 5 kB a second. The history of f74660f3 fell from 130 to 51 changes and had a gap. It now grew from 84 to 925, without one.

@@ -78,7 +78,12 @@ func (r *Runner) Run(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	reportFailure := func(err error) {
 		r.failureCount.Add(1)
-		singleton.ReportProgress(ctx, "serials", err)
+		if isWaitingForSpace(err) {
+			// Another server would be refused too, and would begin the shortage anew.
+			singleton.ReportProgress(ctx, "serials", nil)
+		} else {
+			singleton.ReportProgress(ctx, "serials", err)
+		}
 		warnings.Do(func() { r.Logger.Warn("serials are delayed", "error", err) })
 	}
 	commits := &committer{

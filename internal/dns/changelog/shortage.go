@@ -22,7 +22,8 @@ const (
 	shortageMemory = time.Minute
 	// shortageAllowance fits between two levels of shard.DiskPressure. It is also the size of each batch of writes after a refusal.
 	shortageAllowance = 1 << 20
-	spaceTimeout      = 10 * time.Minute
+	// spaceTimeout covers a compaction, or a file that another program keeps for a moment.
+	spaceTimeout = 30 * time.Second
 	// spaceRetryDelay follows a round that was refused. Each attempt writes again to the shards that have room.
 	spaceRetryDelay = 2 * time.Second
 	// maxSystemSegmentSize holds a full tail and a change of the serial. Such a segment needs no allowance, so that an interrupted history can be sealed.
@@ -79,7 +80,10 @@ func (s *Sequencer) updateShortage(err error) {
 // recordShortage takes a complete part of a round, and reports what its zone's history has lost.
 func (s *Sequencer) recordShortage(part *zoneRound) {
 	if part.isShortOfSpace.Load() {
-		s.shortage.refusedAt, s.shortage.excessSizes[part.zone.ID] = s.options.Now(), part.excessSize
+		s.shortage.refusedAt = s.options.Now()
+	}
+	if s.shortage.excessSizes[part.zone.ID] = part.excessSize; part.excessSize == 0 {
+		delete(s.shortage.excessSizes, part.zone.ID)
 	}
 	if errors.Is(part.historyErr, errSpaceTimeout) {
 		s.shortage.droppedAt = s.options.Now()
@@ -126,22 +130,27 @@ func splitForClass[T any](items []T, class kv.WriteClass, getSize func(T) int) (
 }
 
 // trimExcess follows the write of z.head. After a refusal, it deletes as much of the earlier history as the round has added.
+// The next rounds delete the rest, even if they add nothing.
 func (z *zoneRound) trimExcess(ctx context.Context) error {
-	if !z.isShortOfSpace.Load() {
-		return nil
-	}
 	h := &z.head
 	size, addedSize := h.SegmentsSize, max(h.SegmentsSize-z.storedHead.SegmentsSize, 0)
-	z.excessSize += min(addedSize, max(z.shortage.addedSize.Add(addedSize)-shortageAllowance, 0))
+	if z.isShortOfSpace.Load() {
+		z.excessSize += min(addedSize, max(z.shortage.addedSize.Add(addedSize)-shortageAllowance, 0))
+	}
 	excessSize := min(z.excessSize, size-addedSize)
 	if excessSize <= 0 {
 		return nil
 	}
 	// After an error, the history is interrupted after this head.
 	z.storedHead = new(*h)
-	if err := z.log.trimHistory(ctx, h, z.zone, z.round.Time, excessSize); err != nil || h.SegmentsSize == size {
+	if err := z.log.trimHistory(ctx, h, z.zone, z.round.Time, excessSize); err != nil {
 		return err
 	}
-	z.excessSize, z.hasTrimmedEarly = z.excessSize-(size-h.SegmentsSize), true
+	if z.excessSize -= size - h.SegmentsSize; h.SegmentsSize <= minHistorySize {
+		z.excessSize = min(z.excessSize, 0)
+	}
+	if z.hasTrimmedEarly = h.SegmentsSize < size; !z.hasTrimmedEarly {
+		return nil
+	}
 	return z.writeHead(ctx)
 }

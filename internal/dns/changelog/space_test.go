@@ -36,7 +36,7 @@ func measureStoredHistory(c *changelogtest.Cluster) (size int) {
 }
 
 // spaceTimeout is the time for which a refused round is repeated.
-const spaceTimeout = 10 * time.Minute
+const spaceTimeout = 30 * time.Second
 
 // clusterWithoutSpace has 3 MiB of recent history from firstSerial to serial. Its shards then refuse the sequencer's writes of refusedClasses.
 type clusterWithoutSpace struct {
@@ -128,6 +128,16 @@ func TestLargeRoundIsStoredWhileGrowthIsRefused(t *testing.T) {
 	require.InDelta(t, 4<<20, measureStoredHistory(c.Cluster), 1<<17)
 }
 
+// No update follows, as on disks that the round has filled.
+func TestRoundBeyondTheEarlierHistoryIsTrimmedAfterItsSeal(t *testing.T) {
+	c := newClusterWithoutSpace(t, kv.ClassClient)
+	for range 3 {
+		c.makeLargeRound()
+	}
+	c.RunRounds(4)
+	require.InDelta(t, 4<<20, measureStoredHistory(c.Cluster), 1<<19)
+}
+
 func TestLargeRoundWaitsWhileEveryUpdateIsRefused(t *testing.T) {
 	c := newClusterWithoutSpace(t, kv.ClassClient, kv.ClassReplacement)
 	size, text := measureStoredHistory(c.Cluster), c.makeLargeRound()
@@ -135,7 +145,7 @@ func TestLargeRoundWaitsWhileEveryUpdateIsRefused(t *testing.T) {
 		_, err := c.Sequencer.RunRound(t.Context())
 		require.ErrorIs(t, err, kv.ErrDiskFull)
 		require.InDelta(t, size, measureStoredHistory(c.Cluster), 1<<12)
-		c.ClockOffset += spaceTimeout / 5
+		c.ClockOffset += spaceTimeout / 10
 	}
 	c.refusedClasses = nil
 	c.RunRounds(3)
