@@ -22,8 +22,9 @@ type nameEdit struct {
 	deletedTypes map[uint16]bool
 	// added holds, by type, the records that no later change deletes.
 	added map[uint16][]zone.Record
-	// RFC 2136 ignores the later addition if a name gets both a CNAME record and another type, even if the earlier is then deleted.
-	addsCNAME, addsOtherType bool
+	// addedTypes includes the additions that a later change deletes. mayIgnoreAddition says that two of them conflict.
+	addedTypes        map[uint16]bool
+	mayIgnoreAddition bool
 }
 
 // ListDeletions omits the names whose RRsets are only replaced, unless they get NS records.
@@ -32,7 +33,7 @@ func ListDeletions(changes []zone.Change, apex []byte) Deletions {
 	for _, change := range changes {
 		mayDelete := change.Kind != zone.AddRecord || change.Type == dns.TypeNS && len(change.Name) > len(apex)
 		if mayDelete && deletions[string(change.Name)] == nil {
-			deletions[string(change.Name)] = &nameEdit{deletedTypes: map[uint16]bool{}, added: map[uint16][]zone.Record{}}
+			deletions[string(change.Name)] = &nameEdit{deletedTypes: map[uint16]bool{}, added: map[uint16][]zone.Record{}, addedTypes: map[uint16]bool{}}
 		}
 	}
 	for index := range changes {
@@ -41,6 +42,7 @@ func ListDeletions(changes []zone.Change, apex []byte) Deletions {
 		}
 	}
 	maps.DeleteFunc(deletions, func(name string, edit *nameEdit) bool {
+		edit.mayIgnoreAddition = zone.HasConflictingTypes(edit.addedTypes)
 		return !edit.addsDelegation(name, apex) && !slices.ContainsFunc(slices.Collect(maps.Keys(edit.deletedTypes)), edit.mayRemove)
 	})
 	return deletions
@@ -50,7 +52,7 @@ func (e *nameEdit) addChange(change *zone.Change) {
 	switch change.Kind {
 	case zone.AddRecord:
 		e.added[change.Type] = append(e.added[change.Type], change.Record)
-		e.addsCNAME, e.addsOtherType = e.addsCNAME || change.Type == dns.TypeCNAME, e.addsOtherType || change.Type != dns.TypeCNAME
+		e.addedTypes[change.Type] = true
 	case zone.DeleteRecord:
 		e.deletedTypes[change.Type] = true
 		e.added[change.Type] = slices.DeleteFunc(e.added[change.Type], func(record zone.Record) bool { return zone.CompareRecords(&record, &change.Record) == 0 })
@@ -63,7 +65,7 @@ func (e *nameEdit) addChange(change *zone.Change) {
 }
 
 func (e *nameEdit) mayRemove(recordType uint16) bool {
-	return (e.deletedTypes[recordType] || e.deletedTypes[dns.TypeANY]) && (len(e.added[recordType]) == 0 || e.addsCNAME && e.addsOtherType)
+	return (e.deletedTypes[recordType] || e.deletedTypes[dns.TypeANY]) && (len(e.added[recordType]) == 0 || e.mayIgnoreAddition)
 }
 
 func (e *nameEdit) addsDelegation(name string, apex []byte) bool {

@@ -39,6 +39,7 @@ func TestWhatCountsAsADeletion(t *testing.T) {
 		{1, []string{"delete d NS", "add d 60 NS x.example.", "delete d NS X.example."}},
 		{1, []string{"add d 60 NS x.example.", "delete d"}},
 		{1, []string{"delete d NS", "add d 60 CNAME x.example.", "add d 60 NS x.example.", "delete d CNAME"}},
+		{1, []string{"delete d NS", "add d 60 DNAME x.example.", "add d 60 NS x.example.", "delete d DNAME"}},
 		{1, []string{"delete a TXT", "add a 60 CNAME x.example.", `add a 60 TXT "ignored"`}},
 		{0, []string{"delete d NS", "delete d DS", "add d 60 NS x.example."}},
 		{0, []string{"add d 60 NS x.example.", "delete d NS ns.d.test."}},

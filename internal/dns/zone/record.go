@@ -184,6 +184,18 @@ func areConflicting(a, b uint16, isApex bool) bool {
 	return a == typeDNAME && b == typeNS && !isApex
 }
 
+// HasConflictingTypes reports whether two of types cannot share a name below the apex. An update ignores the later of their records.
+func HasConflictingTypes(types map[uint16]bool) bool {
+	for other := range types {
+		for _, exclusive := range []uint16{typeCNAME, typeDNAME} {
+			if types[exclusive] && other != exclusive && areConflicting(exclusive, other, false) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CheckRecords verifies the rules that relate the records of one name. The records must be sorted by
 // CompareRecords and free of duplicates. A fault is reported as a *RecordError.
 func CheckRecords(records []Record, apex []byte) error { return checkRecords(records, apex, false) }
