@@ -14,3 +14,4 @@ so the former step stays.
 
 **Tests.** `TestRecoveredShardsRefuseCopiesFromAClockThatIsAhead` and `TestReceiptFloorIgnoresTwoWrongClocks`. The tests that update a zone directly after a recovery
 now pass `--max-clock-lead=0s`, which refuses what the former step did. So do the adapted copies of the tester's two scripts, which expect an update within 20 s.
+The scripts of N58, J7 and N593 need the same flag, and pass with it.
