@@ -12,7 +12,7 @@ import (
 //
 //	TagChildCount count (transaction_key delta)...
 //
-// Invariant: a stored counter has GetMinimum() >= 1.
+// Invariant: a stored counter has GetMinimum() >= 1, unless it is emptiedCounter.
 type Counter struct {
 	Count        int64
 	reservations []reservation
@@ -23,6 +23,12 @@ type reservation struct {
 	transaction kv.Key
 	delta       int64
 }
+
+// emptiedCounter is the value of a shard counter that has returned to zero.
+const emptiedCounter = string(rune(kv.TagChildCount)) + "\x00"
+
+// IsEmptied reports whether value is that of a shard counter that has had children, and has none left.
+func IsEmptied(value []byte) bool { return string(value) == emptiedCounter }
 
 // IsCounter reports whether value is that of a counter.
 func IsCounter(value []byte) bool { return len(value) > 0 && kv.ValueTag(value[0]) == kv.TagChildCount }

@@ -7,7 +7,10 @@
 //  2. The total counter is the number of shard counters that are not zero.
 //  3. The split point's stripe is marked childless while the total is zero. Lookups read only this.
 //
-// A counter of zero has no value. While a shard counter stays above zero, the shard's leader changes it in the log
+// A counter of zero has no value, except that a shard counter which has returned to zero stays. If the split record is lost, it proves to
+// the repair that the children were stored in this shard, and have been deleted.
+//
+// While a shard counter stays above zero, the shard's leader changes it in the log
 // entry that creates or deletes the child, so an update costs no further round. A change from or to zero is a
 // transaction with the next level, which [Zone.Propagate] computes. If it changes whether the split point exists,
 // the same rule applies to the split point as a child of its parent.

@@ -137,11 +137,11 @@ func (p *propagation) propagateLevel(depth int) error {
 	if p.levelCount++; p.levelCount == maxSequentialLevels+1 {
 		p.prefetch(depth)
 	}
-	totalDeltas, err := p.changeCounters(shardDeltas, p.getTotalCounterKey)
+	totalDeltas, err := p.changeCounters(shardDeltas, []byte(emptiedCounter), p.getTotalCounterKey)
 	if err != nil {
 		return err
 	}
-	stripeDeltas, err := p.changeCounters(totalDeltas, func(splitPoint []byte) kv.Key { return p.State.MakeKey(p.ID, splitPoint) })
+	stripeDeltas, err := p.changeCounters(totalDeltas, nil, func(splitPoint []byte) kv.Key { return p.State.MakeKey(p.ID, splitPoint) })
 	if err != nil {
 		return err
 	}
@@ -204,8 +204,8 @@ func (p *propagation) readSorted(deltas deltaMap) (keys []kv.Key, values [][]byt
 	return keys, values, nil
 }
 
-// changeCounters applies deltas, and returns those of the next level, whose keys getNextKey returns.
-func (p *propagation) changeCounters(deltas deltaMap, getNextKey func(splitPoint []byte) kv.Key) (deltaMap, error) {
+// changeCounters applies deltas, and returns those of the next level, whose keys getNextKey returns. A count of zero is stored as zeroValue.
+func (p *propagation) changeCounters(deltas deltaMap, zeroValue []byte, getNextKey func(splitPoint []byte) kv.Key) (deltaMap, error) {
 	keys, values, err := p.readSorted(deltas)
 	if err != nil {
 		return nil, err
@@ -214,8 +214,12 @@ func (p *propagation) changeCounters(deltas deltaMap, getNextKey func(splitPoint
 	for index, key := range keys {
 		current, counter := deltas[key], ParseCounter(values[index])
 		changed := Counter{Count: counter.Count + current.delta}
+		value := zeroValue
+		if changed.Count > 0 {
+			value = changed.Encode()
+		}
 		p.counters = append(p.counters, Change{
-			Key: key, Delta: current.delta, Old: values[index], New: changed.Encode(), IsReservable: counter.Reserve(kv.Key{}, current.delta),
+			Key: key, Delta: current.delta, Old: values[index], New: value, IsReservable: counter.Reserve(kv.Key{}, current.delta),
 		})
 		next.add(getNextKey(current.splitPoint), current.splitPoint, compareBools(changed.Count > 0, counter.Count > 0))
 	}

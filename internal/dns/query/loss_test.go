@@ -27,7 +27,8 @@ func TestLostStatusRecordIsNoAbort(t *testing.T) {
 			return results[0].Value
 		}
 		writer.Store.WriteHook = func(write kv.Write) kvtest.Fault {
-			if write.GetShard(shardCount) == intactKey.Shard(shardCount) && transaction.IsIntent(readIntactKey()) {
+			isPreparation := len(write.Items) == 1
+			if write.GetShard(shardCount) == intactKey.Shard(shardCount) && !isPreparation && transaction.IsIntent(readIntactKey()) {
 				return kvtest.LoseRequest
 			}
 			return kvtest.NoFault

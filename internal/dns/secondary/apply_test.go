@@ -89,9 +89,12 @@ func TestDeltaIsAppliedWhollyOrNotAtAll(t *testing.T) {
 			stop()
 			return kvtest.LoseRequest
 		}
-		isApplied = f.applyDelta(ctx, view, f.Catalog.GetState(), f.makeReplacement()) == nil
+		err := f.applyDelta(ctx, view, f.Catalog.GetState(), f.makeReplacement())
 		stop()
-		require.Equal(t, map[bool]string{false: "serial 1, 2 old", true: "serial 2, 0 old"}[isApplied], f.describeZone())
+		isApplied = err == nil
+		// That error follows a commit.
+		isCommitted := isApplied || strings.Contains(err.Error(), "prepare a participant")
+		require.Equal(t, map[bool]string{false: "serial 1, 2 old", true: "serial 2, 0 old"}[isCommitted], f.describeZone())
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// A transaction on two shards writes: 1 and 2 locks, 3 decision, 4 and 5 releases, 6 deletion of the status record.
-const decisionWrite, deletionWrite = 3, 6
+// A transaction on two shards writes: 1 and 2 locks, 3 decision, 4 preparation, 5 and 6 releases, 7 deletion of the status record.
+const decisionWrite, preparationWrite, deletionWrite = 3, 4, 7
 
 // addNamesInShards returns, for each shard, a label whose stripe is there and holds "0".
 func (f *fixture) addNamesInShards(shards ...kv.ShardID) (labels []string) {
@@ -44,7 +44,7 @@ func TestSweepFinishesACrashAtEachStep(t *testing.T) {
 			crashAtWrite(crashed, writeNumber, fault)
 			result, cleanup := f.execute(crashed, setText("1", labels...)...)
 			_ = cleanup(t.Context())
-			require.Equal(t, writeNumber > decisionWrite, result.RCode == dns.RcodeSuccess, "write %d: %+v", writeNumber, result)
+			require.Equal(t, writeNumber > preparationWrite, result.RCode == dns.RcodeSuccess, "write %d: %+v", writeNumber, result)
 			expected := "0"
 			if writeNumber > decisionWrite || writeNumber == decisionWrite && fault == kvtest.LoseResponse {
 				expected = "1"

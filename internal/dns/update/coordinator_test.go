@@ -156,7 +156,7 @@ func TestCatalogChangeIsPublishedFirst(t *testing.T) {
 		require.Equal(t, dns.RcodeSuccess, result.RCode)
 		expectedCount := 1
 		if served := state.FindZone(f.apex); mirror.IsMirroredStripe(served, served.Layout.Apex) {
-			expectedCount = 1 + mirror.Count + 1 // The locks of the apex and its mirrors, and the decision.
+			expectedCount = 1 + 2*mirror.Count + 1 // The locks of the apex and its mirrors, the preparations of the mirrors, and the decision.
 		}
 		if !isAnnounced(state.FindZone(f.apex)) || writeCount != expectedCount {
 			t.Errorf("%s: zone = %+v after %d writes", command, state.FindZone(f.apex), writeCount)

@@ -90,7 +90,7 @@ func reserve(value []byte, owner *transaction.Owner, delta int64) []byte {
 
 // releaseReservation changes only a counter.
 func releaseReservation(value []byte, owner *transaction.Owner, isCommitted bool) []byte {
-	if !childcount.IsCounter(value) {
+	if !childcount.IsCounter(value) || childcount.IsEmptied(value) {
 		return value
 	}
 	counter := childcount.ParseCounter(value)

@@ -34,6 +34,8 @@ type topology struct{ catalog *catalog.Catalog }
 func (t topology) GetShardCount() int { return t.catalog.GetState().ShardCount }
 func (t topology) HasCells() bool     { return len(t.catalog.GetState().Cells) > 0 }
 
+func (t topology) GetFormat() kv.Format { return t.catalog.GetState().GetFormat() }
+
 func (t topology) GetGroup(shard kv.ShardID) kv.Group { return t.catalog.GetState().Groups[shard] }
 
 func (t topology) CountGroups() int {

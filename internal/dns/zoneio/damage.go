@@ -14,6 +14,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -152,6 +153,8 @@ type repair struct {
 	// isMirrored holds the stripes of damaged shards that a mirror has supplied.
 	isMirrored        map[string]bool
 	hasSOA, hasApexNS bool
+	// isEmptied holds the keys of the intact shards for whose value childcount.IsEmptied holds.
+	isEmptied map[kv.Key]bool
 }
 
 // readRepaired freezes the zone, and compiles the records of its intact shards together with those of addLost.
@@ -167,7 +170,7 @@ func (j *importJob) readRepaired(ctx context.Context, options zonefile.Options, 
 	if j.replaced.Layout.Chain == nil {
 		options.IgnoresSignatures = func() bool { return true }
 	}
-	r := &repair{importJob: j, state: j.Catalog.GetState(), layout: j.replaced.Layout, isMirrored: map[string]bool{}}
+	r := &repair{importJob: j, state: j.Catalog.GetState(), layout: j.replaced.Layout, isMirrored: map[string]bool{}, isEmptied: map[kv.Key]bool{}}
 	if r.damaged, err = j.FindDamagedShards(ctx, []*catalog.Zone{j.replaced}, nil); err != nil {
 		return nil, err
 	}
@@ -185,6 +188,7 @@ func (j *importJob) readRepaired(ctx context.Context, options zonefile.Options, 
 		return nil, err
 	}
 	defer release()
+	r.pinned.partial.resolver = j.newLossResolver(r.pinned.partial.pin, r.damaged)
 	return readBatches(ctx, options, func(emit func([]zone.Record) error) error {
 		r.emit = emit
 		if err := r.addIntact(ctx); err != nil {
@@ -195,17 +199,36 @@ func (j *importJob) readRepaired(ctx context.Context, options zonefile.Options, 
 }
 
 func (r *repair) isLost(stripeName []byte) bool {
-	_, isDamaged := slices.BinarySearch(r.damaged, r.state.MakeKey(r.replaced.ID, stripeName).Shard(r.state.ShardCount))
+	return r.isKeyLost(r.state.MakeKey(r.replaced.ID, stripeName))
+}
+
+func (r *repair) isKeyLost(key kv.Key) bool {
+	_, isDamaged := slices.BinarySearch(r.damaged, key.Shard(r.state.ShardCount))
 	return isDamaged
+}
+
+// isDeletedChild reports whether an intact shard proves that a split had moved name there from the lost stripe, and that it was deleted.
+// Each name between the two may have been a split point too.
+func (r *repair) isDeletedChild(name, stripeName []byte) bool {
+	counted := childcount.Zone{State: r.state, ID: r.replaced.ID, Layout: &r.layout}
+	for child := name; len(r.isEmptied) > 0 && len(child) > len(stripeName); child = zone.TrimLabel(child) {
+		if r.isEmptied[counted.GetShardCounterKey(child)] {
+			return true
+		}
+	}
+	return false
 }
 
 // scanStripes passes the stripes of the shards that are not in skipped to visit, one call at a time.
 func (r *repair) scanStripes(ctx context.Context, scanner kv.Scanner, skipped []kv.ShardID, visit func(_ *zone.Stripe, isMirror bool) error) error {
 	cluster, pin := *r.pinned, r.pinned.partial.pin
-	cluster.Scanner, cluster.partial = scanner, &partialSnapshot{pin: pin, unavailable: skipped, resolvesLocks: true}
+	cluster.Scanner, cluster.partial = scanner, &partialSnapshot{pin: pin, unavailable: skipped, resolver: r.pinned.partial.resolver}
 	var decoder zone.Decoder
 	visitItems := serializeCalls(func(items []kv.Item) error {
 		for _, item := range items {
+			if childcount.IsEmptied(item.Value) && !r.isKeyLost(item.Key) {
+				r.isEmptied[item.Key] = true
+			}
 			if value, isMirror := mirror.Decode(item.Value); zone.IsStripe(value) {
 				decoder.Reset()
 				stripe, err := decoder.Decode(value, r.layout.Apex)
@@ -259,7 +282,7 @@ func (r *repair) addRecords(records []zone.Record) error {
 func (r *repair) addLostRecords(records []zone.Record) error {
 	return r.addRecords(slices.DeleteFunc(records, func(record zone.Record) bool {
 		stripeName := r.layout.Route(record.Name).Stripe
-		return !r.isLost(stripeName) || r.isMirrored[string(stripeName)]
+		return !r.isLost(stripeName) || r.isMirrored[string(stripeName)] || r.isDeletedChild(record.Name, stripeName)
 	}))
 }
 
@@ -293,12 +316,7 @@ func (s survivorScanner) ScanPinned(ctx context.Context, shard kv.ShardID, pin k
 
 // addSurvivors takes a lost apex from its copy in the history, or else only its SOA record from the catalog.
 func (r *repair) addSurvivors(ctx context.Context, survivors kv.SurvivorScanner) error {
-	var intact []kv.ShardID
-	for shard := kv.ShardID(1); int(shard) <= r.state.ShardCount; shard++ {
-		if !slices.Contains(r.damaged, shard) {
-			intact = append(intact, shard)
-		}
-	}
+	intact := r.pinned.partial.resolver.IntactShards
 	var mirroredApex []byte
 	err := r.scanStripes(ctx, survivorScanner{r.Scanner, survivors}, intact, func(stripe *zone.Stripe, isMirror bool) (err error) {
 		if !isMirror {

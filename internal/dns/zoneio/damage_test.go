@@ -59,7 +59,9 @@ func (f *damageFixture) findNameOutsideShard(shard kv.ShardID) string {
 func (f *damageFixture) loseWritesAfterLock(name string, isLost func(kv.Write) bool) {
 	reader, key := f.NewProcess(), f.GetKey(name)
 	f.Store.WriteHook = func(write kv.Write) kvtest.Fault {
-		if results, _ := reader.Store.Read(f.t.Context(), key); transaction.IsIntent(results[0].Value) && isLost(write) {
+		// A preparation precedes the response, and is the only batch of a transaction that has one item.
+		isPreparation := len(write.Items) == 1
+		if results, _ := reader.Store.Read(f.t.Context(), key); transaction.IsIntent(results[0].Value) && isLost(write) && !isPreparation {
 			return kvtest.LoseRequest
 		}
 		return kvtest.NoFault

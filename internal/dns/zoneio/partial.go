@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // probeAttempts keeps a lost datagram or an election from making a shard count as unavailable.
@@ -17,8 +18,8 @@ const probeAttempts = 3
 type partialSnapshot struct {
 	pin         kv.PinID
 	unavailable []kv.ShardID
-	// resolvesLocks says that the skipped shards are only damaged, so that every status record that is left can be read.
-	resolvesLocks bool
+	// resolver is set if the skipped shards are only damaged, so that every status record that is left can be read.
+	resolver *transaction.LossResolver
 }
 
 // FindUnavailableShards returns, in order, the shards that answer no read, the catalog shard included.
@@ -85,9 +86,21 @@ func (c *Cluster) PinAvailableShards(ctx context.Context, unavailable []kv.Shard
 func (c *Cluster) SkipDamagedShards(ctx context.Context, damaged, unavailable []kv.ShardID) (skipping *Cluster, release func(), err error) {
 	// The result also pins the damaged shards, since there may be no others.
 	if skipping, release, err = c.SkipShards(ctx, unavailable); err == nil {
-		skipping.partial.unavailable, skipping.partial.resolvesLocks = slices.Concat(damaged, unavailable), len(unavailable) == 0
+		if skipping.partial.unavailable = slices.Concat(damaged, unavailable); len(unavailable) == 0 {
+			skipping.partial.resolver = c.newLossResolver(skipping.partial.pin, damaged)
+		}
 	}
 	return skipping, release, err
+}
+
+func (c *Cluster) newLossResolver(pin kv.PinID, damaged []kv.ShardID) *transaction.LossResolver {
+	resolver := &transaction.LossResolver{Store: c.Store, Scanner: c.Scanner, Pin: pin}
+	for shard := kv.ShardID(1); int(shard) <= c.Catalog.GetState().ShardCount; shard++ {
+		if !slices.Contains(damaged, shard) {
+			resolver.IntactShards = append(resolver.IntactShards, shard)
+		}
+	}
+	return resolver
 }
 
 // skips is false for a nil partialSnapshot.

@@ -16,6 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -66,7 +67,7 @@ type snapshot struct {
 	earlierSOA zone.SOA
 	// isUnaligned says that the pins show different instants, and that no view corrects this.
 	isUnaligned bool
-	// includesCopies makes a scan yield pages and mirrors as well as stripes. It requires ignoresLocks.
+	// includesCopies makes a scan yield pages, mirrors and emptied counters as well as stripes. It requires ignoresLocks.
 	includesCopies bool
 	// view, unless nil, turns pins of different instants into the content of a serial.
 	view *changelog.View
@@ -200,7 +201,7 @@ func (s *snapshot) readPartialSOA(ctx context.Context, state *catalog.State) (zo
 			return soa.ToRecord(apex, time.Now().Unix()), nil
 		}
 	}
-	soa, err := s.cluster.GetLog().EstimateSOA(ctx, s.entry, partial.resolvesLocks || s.entry.SOA == nil)
+	soa, err := s.cluster.GetLog().EstimateSOA(ctx, s.entry, partial.resolver != nil || s.entry.SOA == nil)
 	if soa == nil {
 		return zone.Record{}, cmp.Or(err, errors.New("no available shard has the SOA record"))
 	}
@@ -302,12 +303,12 @@ func (s *snapshot) scanShard(
 			case !transaction.IsIntent(item.Value):
 			case s.view != nil:
 				item.Value, err = transaction.ReadJournaledValue(ctx, s.cluster.Store, item.Key, item.Value)
-			case s.cluster.partial != nil && s.cluster.partial.resolvesLocks:
-				item.Value, err = transaction.ReadSurvivingValue(ctx, s.cluster.Store, item.Key, item.Value)
+			case s.cluster.partial != nil && s.cluster.partial.resolver != nil:
+				item.Value, err = s.cluster.partial.resolver.ReadSurvivingValue(ctx, item.Key, item.Value)
 			case s.ignoresLocks():
 				item.Value, err = transaction.GetOldValue(item.Value)
 			}
-			if zone.HoldsRecords(item.Value) || s.includesCopies && (nsec.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
+			if zone.HoldsRecords(item.Value) || s.includesCopies && (nsec.IsPage(item.Value) || mirror.IsMirror(item.Value) || childcount.IsEmptied(item.Value)) {
 				stripes = append(stripes, item)
 			} else if !s.ignoresLocks() && !nsec.IsPage(item.Value) && !mirror.IsMirror(item.Value) {
 				err = intents.add(item)

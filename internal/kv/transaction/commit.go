@@ -153,6 +153,8 @@ type attempt struct {
 	hasUnknownLocks bool
 	// hasRepetition says that one of ChangeSet.JoinedIdempotencyKeys has a receipt.
 	hasRepetition bool
+	// isPrepared says that a write of makePreparations has been sent.
+	isPrepared bool
 	// parts starts with the home participant.
 	parts []*part
 	// results holds the result of the lock of each key.
@@ -213,6 +215,9 @@ func (e *Execution) newAttempt(changes *ChangeSet, startedAt int64) *attempt {
 		}
 		if current != home && current.hasChanges {
 			home.others = append(home.others, current.key)
+			if e.topology.GetFormat() >= kv.Format5 {
+				current.phase = phaseUnprepared
+			}
 		}
 	}
 	return a
@@ -250,8 +255,8 @@ func (a *attempt) run(ctx context.Context) ([]kv.Index, error) {
 		return nil, err
 	}
 	a.cleanups = append(a.cleanups, a.finishAndFreeSlot)
-	if IsRetried(err) {
-		// The next attempt would otherwise meet these locks. If this fails, it does.
+	if IsRetried(err) || a.isPrepared && a.phase == phaseAborted {
+		// The next attempt would otherwise meet these locks, or a repair apply them. If this fails, it does.
 		_, _ = a.releaseLocks(ctx, a.transactionState)
 	}
 	if err != nil {
@@ -353,7 +358,7 @@ func (a *attempt) writeLocks(ctx context.Context, parts []*part) (map[int][]Owne
 func (a *attempt) makeLockWrite(current *part) kv.Write {
 	items := make([]kv.Item, 0, 1+len(current.unlocked))
 	if current.hasRecord {
-		items = append(items, kv.Item{Key: current.key, Value: encodeOwned(operationDecide, &a.owner, byte(phasePending), nil)})
+		items = append(items, kv.Item{Key: current.key, Value: encodeOwned(operationDecide, &a.owner, byte(current.phase), nil)})
 	} else {
 		items = append(items, kv.Item{Key: current.key, Value: encodeOwned(operationJoin, &a.owner, 0, current.encode())})
 	}
@@ -425,7 +430,13 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 	} else {
 		items = append(items, kv.Item{Key: a.home.keys[0], Value: encodeNoOperation()})
 	}
-	for {
+	var preparations []kv.Write
+	var preparationErr error
+	if failure == nil {
+		preparations = a.makePreparations()
+		a.isPrepared = len(preparations) > 0
+	}
+	for ; ; preparations = nil {
 		write := a.makeBatch(a.changes.CatalogVersion, items)
 		if idempotencyKey.Expiry != 0 {
 			write.IdempotencyKey = idempotencyKey
@@ -433,7 +444,9 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 		if failure == nil {
 			write.JoinedIdempotencyKeys = a.changes.JoinedIdempotencyKeys
 		}
-		result := a.writeAdmitted(ctx, write)[0]
+		results := a.writeAdmitted(ctx, append([]kv.Write{write}, preparations...)...)
+		result := results[0]
+		preparationErr = cmp.Or(preparationErr, checkPreparations(results[1:]))
 		if result.Err != nil {
 			a.phase = phasePending
 			return fmt.Errorf("decide transaction: %w", result.Err)
@@ -450,7 +463,7 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 			if a.phase = decision; releasesHome {
 				a.recordHomeRelease(result.Items[1:])
 			}
-			return failure
+			return cmp.Or(failure, preparationErr)
 		case kv.StaleCatalog:
 			var err error
 			if a.changes.CatalogVersion, err = a.changes.Renew(ctx, result.CatalogVersion); err != nil {

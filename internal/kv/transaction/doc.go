@@ -8,7 +8,7 @@
 //     holds the old value and, if it is exclusive, the new one. A key that is only a condition gets a
 //     shared lock, so transactions with a common prerequisite do not exclude each other.
 //  2. One write to the home shard, that of the first changed key, records the decision in that shard's
-//     participant record, which is thereby the status record.
+//     participant record, which is thereby the status record. A commit also prepares the other participants that have changes (loss.go).
 //
 // The response follows the decision. The locks are released in the background, and the status
 // record is deleted last. A reader that meets an exclusive lock consults the status record, and never

@@ -40,7 +40,7 @@ const (
 	operationRelease
 	// operationJoin creates the participant record in the data.
 	operationJoin
-	// operationDecide gives a record the phase in the argument. It cancels its write unless the record is pending.
+	// operationDecide gives a record the phase in the argument. It cancels its write unless the record is pending, or is unprepared and gets no decision.
 	// The data of a commit is a result of attempt.encodeChangeCount.
 	operationDecide
 	// operationAbort aborts a transaction unless it is decided, and outputs its phase.

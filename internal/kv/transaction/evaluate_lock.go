@@ -184,6 +184,10 @@ func (r *Evaluator) evaluateParticipant(entry kv.Entry, value []byte, kind byte,
 		return kv.Evaluation{Changed: true}
 	case kind == operationLeave:
 		return kv.Evaluation{}
+	case current == phaseUnprepared && phase(argument) == phaseUnprepared:
+		return kv.Evaluation{}
+	case current == phaseUnprepared && phase(argument) == phasePending:
+		return kv.Evaluation{Changed: true, Value: record.encodeWithPhase(phasePending)}
 	case current != phasePending || phase(argument) < phasePending || phase(argument) > phaseAborted:
 		return kv.Evaluation{CancelsWrite: true}
 	case phase(argument) == phasePending:

@@ -31,6 +31,7 @@ type testTopology struct{ Topology }
 
 func (testTopology) GetShardCount() int           { return 1 }
 func (testTopology) GetGroup(kv.ShardID) kv.Group { return kv.Group{} }
+func (testTopology) GetFormat() kv.Format         { return kv.LatestFormat }
 func (testTopology) CountGroups() int             { return 1 }
 func (testTopology) HasCells() bool               { return false }
 func (testTopology) WaitForBarriers(context.Context, kv.ZoneID) (kv.CatalogVersion, error) {

@@ -23,6 +23,7 @@ const (
 // Topology is what the protocol needs to know of the catalog.
 type Topology interface {
 	GetShardCount() int
+	GetFormat() kv.Format
 	// GetGroup returns the servers of shard, and CountGroups the approximate number of distinct groups.
 	GetGroup(shard kv.ShardID) kv.Group
 	CountGroups() int

@@ -18,6 +18,8 @@ const (
 	phaseAborted
 	// phaseDeleted is not stored. It stands for a status record that does not exist.
 	phaseDeleted
+	// phaseUnprepared precedes phasePending in a participant that has changes and is not the home (loss.go). It needs kv.Format5.
+	phaseUnprepared
 )
 
 // participant is the part of a transaction that one write locks: some keys of one shard. Its record
@@ -31,7 +33,7 @@ type participant struct {
 	// key is that of the record. It is zero if a status record of an earlier release lists the participant's keys instead.
 	key   kv.Key
 	owner Owner
-	// phase is the transaction's decision in the home participant, and phasePending in the others.
+	// phase is the transaction's decision in the home participant, and phaseUnprepared or phasePending in the others.
 	phase phase
 	// keys is not empty.
 	keys []kv.Key
@@ -68,7 +70,7 @@ type participantView []byte
 // viewParticipant validates a record without decoding its keys.
 func viewParticipant(value []byte) (participantView, error) {
 	if len(value) < participantHeaderSize || (len(value)-participantHeaderSize)%kv.KeySize != 0 ||
-		value[0] != byte(kv.TagParticipant) || value[1] != recordFormat || value[2] == 0 || phase(value[2]) >= phaseDeleted {
+		value[0] != byte(kv.TagParticipant) || value[1] != recordFormat || value[2] == 0 || phase(value[2]) == phaseDeleted || phase(value[2]) > phaseUnprepared {
 		return nil, ErrCorruptRecord
 	}
 	if keyCount := participantView(value).countKeys(); keyCount == 0 || participantHeaderSize+keyCount*kv.KeySize > len(value) {
