@@ -41,11 +41,15 @@ func startRelease(t *testing.T, extraLines string) *harness.Cluster {
 // startReleaseOf starts a cluster of the release of format, with 2 gateways. Its zone also has extraLines.
 func startReleaseOf(t *testing.T, format kv.Format, extraLines string) *harness.Cluster {
 	t.Helper()
+	return harness.Start(t, harness.Options{Binary: harness.BuildRelease(t, format), GatewayCount: 2, Zones: []string{formatHostZone(extraLines)}})
+}
+
+func formatHostZone(extraLines string) string {
 	zone := harness.ExampleZone + extraLines
 	for index := range hostCount {
 		zone += fmt.Sprintf("host%d A 198.51.100.%[1]d\n", index)
 	}
-	return harness.Start(t, harness.Options{Binary: harness.BuildRelease(t, format), GatewayCount: 2, Zones: []string{zone}})
+	return zone
 }
 
 func checkHost(process *harness.Process, index int) error {
