@@ -6,4 +6,4 @@
 
 **State.** The bug is open, and has had no attempt at a fix yet.
 
-**Test.** `TestKnownBugN629LookupLimitFailsReadiness` is expected to fail.
+**Test.** `TestKnownBugN629LookupLimitFailsReadiness` is expected to fail. It did in eight runs of nine. The one pass was on an overloaded machine, and is not traced.
