@@ -69,7 +69,10 @@ server's changes, and accepts no update until "zone promote".`,
 			return err
 		}
 		if *isFollowing {
-			if options.Primary, err = input.makePrimary(ctx); err != nil {
+			if options.Primary, err = input.makePrimary(ctx); err == nil {
+				err = session.TSIGSecrets.PreparePrimary(ctx, options.Primary)
+			}
+			if err != nil {
 				return err
 			}
 		}

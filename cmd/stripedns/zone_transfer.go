@@ -180,7 +180,7 @@ does not answer, --serial is required.`,
 		expected := *serial
 		if !command.Flags().Changed("serial") {
 			var err error
-			if expected, err = queryNewestSerial(ctx, served); err != nil {
+			if expected, err = queryNewestSerial(ctx, session, served); err != nil {
 				return fmt.Errorf("no primary answers, so the zone may lack its last changes; "+
 					"to promote it as it is, pass --serial with the serial from `stripedns zone status`: %w", err)
 			}
@@ -196,13 +196,16 @@ does not answer, --serial is required.`,
 }
 
 // queryNewestSerial returns the newest serial of the primaries that answer.
-func queryNewestSerial(ctx context.Context, served *catalog.Zone) (uint32, error) {
+func queryNewestSerial(ctx context.Context, session *admin.Session, served *catalog.Zone) (uint32, error) {
 	var newest *uint32
 	var failures []error
 	primary := served.GetSettings().Primary
 	for _, address := range primary.Addresses {
+		server, err := secondary.NewServer(ctx, session.TSIGSecrets, primary, address)
+		if err != nil {
+			return 0, err
+		}
 		queryContext, cancel := context.WithTimeout(ctx, primaryQueryTimeout)
-		server := secondary.NewServer(primary, address)
 		serial, err := server.QuerySerial(queryContext, served.Layout.Apex)
 		if cancel(); err != nil {
 			failures = append(failures, fmt.Errorf("primary %s: %w", address, err))

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -35,10 +36,17 @@ type Primary struct {
 	KeyName   string `cbor:",omitempty" json:"key_name,omitempty"`
 	Algorithm string `cbor:",omitempty" json:"algorithm,omitempty"`
 	Secret    []byte `cbor:",omitempty" json:"secret,omitempty"`
+	// IsWithheld says that Secret is a hash, and that only the servers have the secret, as for access.Credential. It needs kv.Format5.
+	IsWithheld bool `cbor:",omitempty" json:"withheld,omitempty"`
 	// TLSName, unless empty, selects TLS and is the name in the primary's certificate.
 	TLSName string `cbor:",omitempty" json:"tls_name,omitempty"`
 	// TLSAuthorities holds the trusted certificates as PEM. If it is empty, each server trusts those of its system.
 	TLSAuthorities []byte `cbor:",omitempty" json:"tls_authorities,omitempty"`
+}
+
+// GetKey returns the primary's TSIG key in the form that package tsigstore takes. It is no credential of the cluster.
+func (p *Primary) GetKey() *access.Credential {
+	return &access.Credential{Kind: access.TSIGKey, Name: p.KeyName, Algorithm: p.Algorithm, Secret: p.Secret, IsWithheld: p.IsWithheld}
 }
 
 // NotifyList names the secondaries that get NOTIFY.

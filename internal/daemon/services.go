@@ -40,7 +40,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	}
 	relay := &xfrrelay.Relay{Server: s.getServerID(), Routes: s.session.Routes, GetState: catalog.GetState, GetSources: s.getTransferSources}
 	relay.Serve(s.session.Peer)
-	refresher := &secondary.Refresher{Zones: front.zones, Dial: relay.Dial, Coordinator: front.coordinator, Logger: s.logger}
+	refresher := &secondary.Refresher{Zones: front.zones, Dial: relay.Dial, Coordinator: front.coordinator, TSIGSecrets: s.tsigSecrets, Logger: s.logger}
 	refresher.Serve(s.session.Peer)
 	monitor := &zonemonitor.Monitor{Zones: front.zones, Dial: relay.Dial}
 	monitor.Serve(s.session.Peer)

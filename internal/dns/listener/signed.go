@@ -84,14 +84,15 @@ func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer,
 	}
 	var key tsig.Key
 	credential := w.server.backend.Cluster.Catalog.GetState().FindCredential(access.TSIGKey, zone.FormatName(record.KeyName))
-	if credential != nil {
-		if secret := w.server.backend.TSIGSecrets.FindSecret(credential); secret != nil {
-			key = tsig.Key{Algorithm: credential.Algorithm, Secret: secret}
-		}
-	}
+	stored := credential
 	// A primary's key is no credential: it signs only that primary's NOTIFY.
 	if served := w.server.findSecondary(request); served != nil && served.Settings.Primary.KeyName == zone.FormatName(record.KeyName) {
-		key, credential = tsig.Key{Algorithm: served.Settings.Primary.Algorithm, Secret: served.Settings.Primary.Secret}, nil
+		stored, credential = served.Settings.Primary.GetKey(), nil
+	}
+	if stored != nil {
+		if secret := w.server.backend.TSIGSecrets.FindSecret(stored); secret != nil {
+			key = tsig.Key{Algorithm: stored.Algorithm, Secret: secret}
+		}
 	}
 	signer, err := tsig.Verify(message[:offset], record, key, w.driver.GetTime().Unix())
 	return signer, credential, err
@@ -108,6 +109,10 @@ func (w *worker) tryAfterKeyRefresh(e exchange, keyName string, handle func(*exc
 		ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
 		defer cancel()
 		_, err := w.server.refreshKey(ctx, keyName)
+		if served := w.server.findSecondary(&e.request); served != nil && w.server.backend.TSIGSecrets != nil {
+			_, fetchErr := w.server.backend.TSIGSecrets.FetchSecret(ctx, served.Settings.Primary.GetKey())
+			err = cmp.Or(err, fetchErr)
+		}
 		w.driver.RunBatch(func() { handle(&e, err) })
 	})
 }

@@ -183,7 +183,11 @@ func (f *Refresher) refreshInSlot(
 			return confirmation{}, errUnassigned
 		}
 	}
-	result, err := f.refreshFrom(ctx, served, f.newServer(served, address))
+	server, err := f.newServer(ctx, served, address)
+	if err != nil {
+		return confirmation{}, err
+	}
+	result, err := f.refreshFrom(ctx, served, server)
 	f.recordResponse(address, err)
 	return result, err
 }
@@ -223,7 +227,10 @@ func (f *Refresher) hasNewerSerial(
 }
 
 func (f *Refresher) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
-	server := f.newServer(served, address)
+	server, err := f.newServer(ctx, served, address)
+	if err != nil {
+		return 0, err
+	}
 	return server.QuerySerial(ctx, served.Layout.Apex)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -31,17 +32,18 @@ const (
 )
 
 // NewServer returns one address of a primary as the target of requests.
-func NewServer(primary *catalog.Primary, address netip.AddrPort) xfrclient.Server {
+func NewServer(ctx context.Context, secrets *tsigstore.Store, primary *catalog.Primary, address netip.AddrPort) (xfrclient.Server, error) {
+	secret, err := secrets.FetchSecret(ctx, primary.GetKey())
 	return xfrclient.Server{
-		Address: address.String(), KeyName: primary.KeyName, Algorithm: primary.Algorithm, Secret: primary.Secret,
+		Address: address.String(), KeyName: primary.KeyName, Algorithm: primary.Algorithm, Secret: secret,
 		TLSName: primary.TLSName, TLSAuthorities: primary.TLSAuthorities,
-	}
+	}, err
 }
 
-func (f *Refresher) newServer(served *catalog.Zone, address netip.AddrPort) xfrclient.Server {
-	server := NewServer(served.GetSettings().Primary, address)
+func (f *Refresher) newServer(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (xfrclient.Server, error) {
+	server, err := NewServer(ctx, f.TSIGSecrets, served.GetSettings().Primary, address)
 	server.Dial = f.Dial
-	return server
+	return server, err
 }
 
 // errLowerSerial fails a refresh until the zone has expired. Then the primary's copy replaces the zone, as in BIND and Knot.

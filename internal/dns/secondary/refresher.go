@@ -21,6 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -42,6 +43,7 @@ const (
 type Refresher struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
+	TSIGSecrets *tsigstore.Store
 	Logger      *slog.Logger
 	// Dial, unless nil, connects to a primary.
 	Dial xfrclient.DialFunc

@@ -88,7 +88,7 @@ func (s *Store) FindSecret(key *access.Credential) []byte {
 
 // FetchSecret is FindSecret that also reads the disk, and asks the servers.
 func (s *Store) FetchSecret(ctx context.Context, key *access.Credential) ([]byte, error) {
-	if secret := s.FindSecret(key); secret != nil {
+	if secret := s.FindSecret(key); secret != nil || !key.IsWithheld {
 		return secret, nil
 	}
 	if s == nil {
@@ -168,6 +168,22 @@ func (s *Store) Prepare(ctx context.Context, credential access.Credential) (acce
 	if err := credential.Validate(); err != nil {
 		return credential, err
 	}
+	return s.storeSecret(ctx, state, credential)
+}
+
+// PreparePrimary is Prepare for the key of a secondary zone's primary. It changes primary.
+func (s *Store) PreparePrimary(ctx context.Context, primary *catalog.Primary) error {
+	state := s.Catalog.GetState()
+	if len(primary.Secret) == 0 || state.TrustsGateways || state.GetFormat() < kv.Format5 {
+		return nil
+	}
+	key, err := s.storeSecret(ctx, state, *primary.GetKey())
+	primary.Secret, primary.IsWithheld = key.Secret, key.IsWithheld
+	return err
+}
+
+// storeSecret returns credential without its secret once a quorum of the metadata group has synced that.
+func (s *Store) storeSecret(ctx context.Context, state *catalog.State, credential access.Credential) (access.Credential, error) {
 	var failures []error
 	responses := callServers(ctx, s.Routes, storeMethod, credential.Secret, state.Groups[kv.CatalogShard].Servers[:])
 	for storedCount := 0; storedCount <= kv.ParityFragments; {
@@ -200,6 +216,12 @@ func (s *Store) Run(ctx context.Context, logger *slog.Logger) {
 		for _, credential := range state.ListCredentials() {
 			_, err := s.FetchSecret(ctx, credential)
 			failures = errors.Join(failures, err)
+		}
+		for served := range state.VisitZones {
+			if served.IsSecondary() {
+				_, err := s.FetchSecret(ctx, served.Settings.Primary.GetKey())
+				failures = errors.Join(failures, err)
+			}
 		}
 		if failures == nil {
 			replicated = state
