@@ -8,8 +8,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [Long attacks at full size, and the collapse after their end](return-at-full-size.md)
 - [Members of cells that return](recovery-of-cells.md)
 - [Leaders follow the paths to the cells](cell-paths.md)
-- [One forwarder for updates and API requests](forwarding-through-a-cell.md)
-- [How a diff or an undo learns of every later update](later-writes.md)
 - [Stale answers come from a snapshot of the cell](stale-snapshots.md)
 - [The final design at full size, and its limits](limits.md)
 - [The final figures beside 2f04df9](final-figures.md)
@@ -113,6 +111,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Updates and transactions
 
+- [Refusing the copies of updates whose receipts are lost](receipt-floor.md)
 - [Multi-stripe updates](transactions.md). **The protocol of format 1 is superseded by [format-conversion](format-conversion.md).**
 - [One admission for updates](update-admission.md). **Its windows for the whole cluster are superseded by those for each group in [update-packets](update-packets.md).**
 - [Contended updates on slow disks](contended-updates.md)
@@ -125,6 +124,8 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Serials, imports and backups
 
+- [The history under disk or memory pressure](history-under-pressure.md)
+- [How a diff or an undo learns of every later update](later-writes.md)
 - [A serial that names one content](serials.md). **Its cut by timestamps is superseded by [serial-order](serial-order.md).**
 - [The order of updates across serials, without a clock](serial-order.md). **The pause without an arbiter is superseded by [format-conversion](format-conversion.md), and the single pause of a round by [pause-series](pause-series.md).**
 - [History and serials of a large, busy zone](serials-at-scale.md). **Its sequencer is superseded by [pause-series](pause-series.md).**
@@ -155,6 +156,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Interfaces and access
 
+- [One forwarder for updates and API requests](forwarding-through-a-cell.md)
 - [HTTP API and dashboard](http-api.md)
 - [One status for the command, the dashboard and the alerts](cluster-status.md)
 - [The development cluster](dev-cluster.md)
@@ -164,6 +166,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Tests, benchmarks and reviews
 
+- [What the fixes of format 5 cost the main job](cost-of-format-5.md)
 - [The simulator](simulator.md)
 - [Simulating the code that starts goroutines](concurrent-seeds.md)
 - [Tests that fail now and then](test-reliability.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file has the symptom and the cause of one bug, and its fix if it has one. They are sorted by ID. An ID with a hyphen, such as A-1, is unrelated to the one without.
-[Known faults](../../docs/known-faults.md#known-issues) says which bugs are open.
+The [README](../../README.md#known-issues) says which bugs are open.
 
 - [A1: an SOA prerequisite passed after the zone had changed](A1-soa-prerequisite.md)
 - [A2: NXDOMAIN failed validation after a deletion](A2-stale-denial.md)
@@ -88,6 +88,11 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [J31: updates paused for 7 s without a known cause](J31-unexplained-pause-of-updates.md)
 - [J32: a step in latency sheds lookups, and a few failed in a healthy or rebuilding fleet](J32-rare-failures-in-healthy-fleet.md)
 - [J33: the serial wrapped to 0, and a signature validity below the TTL passed silently](J33-serial-zero-and-short-validity.md)
+- [K1: a repair after three lost disks can leave an update of several names applied in part (partly fixed)](K1-repair-divides-an-update.md)
+- [K6: an unsigned zone kept a ZONEMD record that had become outdated at format 2](K6-outdated-digest-of-an-unsigned-zone.md)
+- [K14: a gateway held the TSIG keys for the primaries of secondary zones](K14-gateway-holds-the-key-of-a-primary.md)
+- [K17: revoking a certificate or a token does not end its rules](K17-rules-outlast-a-revocation.md)
+- [K23: the third level of pressure, or a large round, dropped acknowledged changes from the history](K23-pressure-drops-acknowledged-history.md)
 - [N1: overlapping commands on one zone undid each other](N1-overlapping-zone-commands.md)
 - [N2: a backup with a large zone beyond 4 GiB could not be restored](N2-zip64-offset.md)
 - [N3: copies of one update got different results after a split](N3-copies-after-a-split.md)
@@ -420,7 +425,11 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N561: the backlog of returned members stopped the values of those that serve](N561-backlog-starves-quorum.md)
 - [N562: a leader with an empty buffer made serving members discard their shards](N562-empty-buffer-discards-shards.md)
 - [N563: a member that lacked a minute of updates needed both a whole fill and a backlog](N563-fill-and-backlog.md)
+- [N564: one shard without a quorum ends the pacing of all fills of its server](N564-shard-without-quorum-ends-pacing.md)
 - [N565: each new term restarted a catch-up from its first page](N565-catch-up-restarts.md)
+- [N566: servers of the core that send many fills are evacuated as failed](N566-fill-sources-are-evacuated.md)
+- [N567: the fleet benchmark reports a permitted late update as a wrong answer](N567-benchmark-rejects-late-update.md)
+- [N568: the catch-up after an outage of 60 s fails lookups at 45% load](N568-catch-up-fails-lookups.md)
 - [N570: a PATCH through a cell overwrote a later update](N570-late-change-through-a-cell.md)
 - [N571: an update got NOTAUTH and was applied](N571-rejection-of-an-applied-update.md)
 - [N572: cells kept forwarding to a server without a quorum](N572-cell-uses-server-without-quorum.md)
@@ -436,6 +445,8 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N582: after the serial was lowered, the feed skipped changes and a diff deleted later updates](N582-repeated-serial.md)
 - [N583: `--diff` deleted every DS record without a confirmation](N583-diff-deletes-every-ds-record.md)
 - [N584: a file that lacked its last 1% deleted those names without a question](N584-file-without-its-last-percent.md)
+- [N585: one full disk of five ended a zone's history](N585-one-full-disk-ends-a-history.md)
+- [N586: low memory in one cell trimmed the core's history to 1 MiB](N586-cell-memory-trims-the-history.md)
 - [N587: after a power loss, `zone changes --cursor-file` omitted changes](N587-cursor-outlasts-the-output.md)
 - [N588: the feed reordered the changes of one name at a split](N588-feed-order-at-a-split.md)
 - [N589: `--diff` conflicted with itself at a split point, and exited with 0](N589-diff-conflicts-with-itself.md)
@@ -446,9 +457,19 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N594: `cell drain` succeeded while the cells were still witnesses](N594-drained-cells-stay-witnesses.md)
 - [N595: one server of the core with no path, or a slow one, to the cells stopped its shards' updates and all serials](N595-leader-without-cells.md)
 - [N596: one broken path between a server of the core and a cell withdrew the whole cell](N596-one-path-withdraws-cell.md)
+- [N597: a restarted core fails lookups while an update waits for a cell](N597-restarted-core-needs-cells.md)
+- [N598: with the core down, three paused servers stop both of two cells](N598-paused-servers-stop-cells-without-core.md)
+- [N599: with the core down, three restarts stop both of two cells](N599-restarts-stop-cells-without-core.md)
+- [N600: a cell stops with the core if the only other one has `no_leases`](N600-cell-beside-no-leases.md)
+- [N601: two slow cells of three stop all updates](N601-two-slow-cells-stop-updates.md)
 - [N602: each change of the metadata leader restarted a cell's return delay](N602-leader-change-restarts-return-delay.md)
 - [N603: three short cuts kept the only cell out for 32 s, and five for 8 minutes](N603-only-cell-kept-out.md)
+- [N604: with the core down, every cell can fail the apex of a zone](N604-serial-keeps-apex-pending.md)
+- [N605: one cell that is short of memory refuses new names for everybody](N605-cell-without-memory-refuses-names.md)
+- [N606: in a nearly full cell, one restart takes the other servers over their memory limit](N606-fill-exhausts-memory-of-sources.md)
 - [N607: after `shard recover`, a restarted cell server never filled an idle shard](N607-restarted-cell-never-fills-a-recovered-shard.md)
+- [N611: a killed `zone import --replace` sends every lookup of the zone to the core for 21 s](N611-crashed-replacement-stays-pending.md)
+- [N612: beside transactions, a cell at 100 ms misses the p99 of 200 ms](N612-locked-name-takes-two-round-trips.md)
 - [N613: after `shard recover`, a cell that was only cut off gave old values](N613-recovery-beside-a-cut-off-cell.md)
 - [N614: cells served a secondary zone past its EXPIRE time](N614-secondary-zone-outlives-its-expiry.md)
 - [N615: cells ignored the renewed mirrors, so the whole zone became bogus](N615-cells-ignore-renewed-mirrors.md)
@@ -460,12 +481,45 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N621: stale answers ended when the core's processes ran but could not serve](N621-stale-answers-need-a-silent-core.md)
 - [N622: the documented rollback replaced the KSK without a question](N622-rollback-replaces-ksk.md)
 - [N623: `backup --replace` overwrote the only archive of a deleted zone](N623-backup-overwrites-deleted-zone.md)
+- [N624: a replaced server of a cell lacks its anycast address, and is ready](N624-replacement-lacks-anycast-address.md)
+- [N625: a rule against DNSKEY queries stopped all validation without a confirmation](N625-dnskey-rule.md)
+- [N626: after `cert revoke`, a server never got the rules and removals that it had missed](N626-rules-of-a-revoked-certificate.md)
+- [N627: a new cluster enforced the rules of the lost one](N627-rules-of-a-lost-cluster.md)
+- [N628: after 4,096 removed rules, none could be added for 30 days](N628-removals-fill-the-rule-store.md)
+- [N629: a low `limits.lookups_per_second` makes `/readyz` fail](N629-lookup-limit-fails-readiness.md)
+- [N630: `zone delete` failed on three full disks](N630-full-disks-block-zone-deletion.md)
+- [N631: a server exited when another program filled its disk](N631-server-exits-on-a-filled-disk.md)
+- [N632: `backup` saves no zone while a cell blocks the commits](N632-backup-beside-a-blocking-cell.md)
+- [N633: the documented restore failed on a new cluster that has cells](N633-new-cluster-with-cells-is-not-new.md)
 - [N634: `shard recover` refused after the servers that it had listed were stopped](N634-recovery-refuses-after-the-listed-stop.md)
+- [N635: the documented certificate rotation fails lookups in a distant cell](N635-rotation-fails-distant-lookups.md)
+- [N636: `node replace` makes a distant front end reject lookups](N636-replacement-sheds-distant-lookups.md)
+- [N637: a cell's replacement server that dies during its fill cannot be removed](N637-dead-replacement-blocks-removal.md)
+- [N638: replacing a cell's server fires a critical alert for a day](N638-replacement-fires-critical-alert.md)
+- [N639: `status` and the alerts mislead](N639-misleading-status.md)
 - [N640: the ICANN ratio exceeded 1, and omitted unanswered queries](N640-icann-ratio.md)
+- [N641: a restore into a test cluster notifies the production secondaries](N641-test-cluster-notifies-secondaries.md)
+- [N643: a signature that moves to another page is renewed one scan late](N643-moved-signature-renewed-late.md)
+- [N644: Escape does not close a confirmation of the dashboard](N644-dashboard-ignores-escape.md)
 - [N650: with the kernel filter, `top` named quiet networks as the busiest](N650-top-names-quiet-networks.md)
+- [N660: a server that restarted without the metadata group failed every update of a signed zone](N660-signing-time-after-a-restart.md)
+- [N661: a crash left locks that no sweep released, and cells failed those names without the core](N661-locks-without-a-record.md)
+- [N662: after a crash during an update of the apex, an outage of one group failed the whole zone](N662-abandoned-lock-in-mirrors.md)
+- [N663: a recovery after a power loss undid an acknowledged revocation](N663-catalog-file-not-synced.md)
+- [N664: if the core failed just after a revocation, every cell failed every lookup and stayed ready](N664-publication-before-its-catalog.md)
 - [N670: the Go client returned stale answers beside current servers](N670-client-returns-stale-answers.md)
+- [N671: the Go client keeps sending updates to a cell server that cannot reach the core](N671-client-keeps-server-without-core.md)
 - [N672: through a cell, a failed read of a zone looked like an empty zone](N672-failed-zone-read-looks-empty.md)
+- [N673: a full transfer from Knot DNS never completes through distant transfer servers](N673-relay-too-slow-for-knot.md)
+- [N674: one update with 55 types at a name stopped a BIND secondary](N674-many-types-stop-bind.md)
+- [N675: a broken path at one transfer server expires a secondary zone](N675-relay-keeps-failing-server.md)
 - [N676: a late deletion removed a newer zone](N676-late-deletion-of-a-zone.md)
+- [N680: after an interrupted or partial `shard recover`, a reimported zone applied the copies of earlier updates](N680-recovery-skips-the-refusal-of-copies.md)
+- [N681: `restore` lowered the serial of a zone that was deleted before or after the loss of three disks](N681-restore-lowers-the-serial-of-a-deleted-zone.md)
+- [N682: `restore` failed zones or ended their colocation in a cluster with over 16 colocated zones](N682-restore-exceeds-the-colocation-limit.md)
+- [N685: a repeated `restore --replace` reverted the intact shards](N685-repeated-restore-reverts-intact-shards.md)
+- [N690: a refused `node remove --stopped` left its servers recorded as stopped witnesses](N690-refused-removal-keeps-statement.md)
+- [N702: a DNAME record evaded the limit on deletions](N702-dname-evades-limit.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)
@@ -474,4 +528,5 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [W3: `zone sign` and `zone rebuild` held updates beyond their deadline on slow disks](W3-rebuild-holds-updates.md)
 - [W4: `status` lost the count of overdue signatures](W4-overdue-count.md)
 - [W5: 600 servers failed most lookups of a signed registry zone](W5-signed-zone-on-600-servers.md)
+- [memory-high: the memory guard ignored the cgroup's `memory.high`](memory-high-ignored.md)
 - [A read in a cell ignored the members that an attack had left](cell-read-ignores-returned-members.md)

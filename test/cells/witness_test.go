@@ -90,5 +90,5 @@ func TestRefusedRemovalDeclaresNoServerStopped(t *testing.T) {
 	defer session.Close()
 	state, err := session.Catalog.Refresh(t.Context())
 	require.NoError(t, err)
-	require.True(t, state.CellLeases.IsWitness(kv.ServerID(cluster.Nodes[0].ID)))
+	require.True(t, state.CellLeases.IsWitness(cluster.Nodes[0].ID))
 }
