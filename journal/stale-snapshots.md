@@ -29,7 +29,7 @@ None but the last was built, so there are no measurements of the others.
 
 ## Limits
 
-- A witness can refuse a generation before it has the catalog with that revocation, and its grants then do not announce it. If a server hears only such witnesses for a whole lease, still gets values, and is then
-  cut off, its snapshot can be newer than the revoked group's. This is by reading. Closing it needs a further field in the grant.
+- A witness of format 4's release can refuse a generation without announcing the revocation ([N705](bugs/N705-grant-hides-a-revocation.md)).
+- A full fill clears the table, and with it the snapshot ([N701](bugs/N701-interrupted-return-empties-only-cell.md)).
 - A process of format 4's release asks for its generation, which is no ID. While a cell with both builds is cut off, each build gives stale answers only from three members of its own.
 - The simulator has no stale mode.

@@ -83,7 +83,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		backend.Cluster.OnIntent = (&lockReporter{process: p, keys: map[kv.Key]bool{}}).recordLock
 	}
 	if p.stale.maxAge > 0 {
-		backend.ReadAsLookup = session.Reads.ReadAsLookup
+		backend.ReadAsLookup, backend.Cluster.HasSnapshotKeys = session.Reads.ReadAsLookup, p.stale.hasSnapshotKeys
 	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ const (
 	// A success prevents stale answers for currentReadValidity.
 	currentProbeInterval = 250 * time.Millisecond
 	currentReadValidity  = 1250 * time.Millisecond
+	// currentProbeShardCount is the number of shards that one such probe samples.
+	currentProbeShardCount = 16
 	// rejectionValidity is the time within which a quorum of the core's servers must have rejected the certificate.
 	rejectionValidity = time.Minute
 )
@@ -29,10 +31,12 @@ const (
 // staleMode is the state of catalog.Cell.MaxStaleAge in one server.
 type staleMode struct {
 	snapshotRecorder
-	// active is what lookups read, because the server has no lease and can read no current value. Otherwise it is nil.
+	// active is what lookups read, because the server has no lease and cannot read every current value. Otherwise it is nil.
 	active atomic.Pointer[staleSnapshot]
 	// currentUntil, on the clock of bootclock, is the end of the validity of the last successful probe.
 	currentUntil atomic.Int64
+	// sampleSeed selects the shards of the next probe.
+	sampleSeed atomic.Uint64
 
 	// mutex guards rejectedAt, which holds the time of the last rejection by each server of the core.
 	mutex      sync.Mutex
@@ -55,6 +59,16 @@ func (m *staleMode) getSnapshot() kv.SnapshotID {
 		return active.id
 	}
 	return 0
+}
+
+// hasSnapshotKeys is query.Cluster.HasSnapshotKeys. The catalog does not show the keys of a zone that is signed elsewhere.
+func (m *staleMode) hasSnapshotKeys(served *catalog.Zone) bool {
+	active := m.active.Load()
+	if active == nil || served.Signing == nil {
+		return false
+	}
+	recorded := active.state.FindZoneByID(served.ID)
+	return recorded != nil && recorded.Signing != nil && recorded.Signing.Version == served.Signing.Version
 }
 
 // run records the snapshots, and chooses what lookups read, until ctx is done.
@@ -86,22 +100,22 @@ func (m *staleMode) run(ctx context.Context, p *process) {
 	}
 }
 
-// probeCurrentRead reads a random shard of the server's groups as a current lookup would. While the lease lasts, the cell would answer
-// that, so it reads a key that only the core has.
+// probeCurrentRead reads a sample of all shards as current lookups would. While the lease lasts, the cell would answer those, so it
+// reads keys that only the core has. Only a success replaces the sample, so one unavailable shard fails every later probe too.
 func (m *staleMode) probeCurrentRead(ctx context.Context, p *process, hasLease bool) {
-	groups, zone := p.listOwnCellGroups(), kv.ProbeZone
-	if len(groups) == 0 {
-		return
-	}
+	zone, shardCount, seed := kv.ProbeZone, p.session.Routes.GetShardCount(), m.sampleSeed.Load()
 	if hasLease {
 		zone = zone.GetChangelogZone()
 	}
-	group := groups[rand.IntN(len(groups))]
-	key := kv.MakeShardKey(zone, group.First+kv.ShardID(rand.IntN(group.CountShards())), p.session.Routes.GetShardCount(), 0)
+	random, keys := rand.New(rand.NewPCG(uint64(m.server), seed)), make([]kv.Key, currentProbeShardCount)
+	for index := range keys {
+		keys[index] = kv.MakeShardKey(zone, kv.ShardID(1+random.IntN(shardCount)), shardCount, uint64(index))
+	}
 	ctx, cancel := context.WithTimeout(ctx, currentReadValidity)
 	defer cancel()
-	if _, err := p.session.Read(ctx, key); err == nil {
+	if _, err := p.session.Read(ctx, keys...); err == nil {
 		m.currentUntil.Store(int64(m.now() + currentReadValidity))
+		m.sampleSeed.CompareAndSwap(seed, seed+1)
 	}
 }
 

@@ -10,6 +10,6 @@
 The choice applies for 10 s. The check is on the finished answer, so it also covers cached SOA records, proofs and denial templates.
 
 **Cost.** One pass over the records of each signed answer, which `BenchmarkSignedDriver` could not tell from the noise of a shared machine (1.2 to 3.4 µs with and without). While signatures are overdue, each worker reads the two mirrors of each such value every 10 s, and the lookups that do so take three more rounds.
-A query for the SOA record uses no mirror, so a cell answers it with the expired signature where the core answers SERVFAIL.
+A query for the SOA record uses no mirror, so a cell answered it with the expired signature until [N704](N704-soa-query-with-expired-signature.md).
 
 **Test.** `TestRenewedMirrorReplacesAReadablePrimary`.

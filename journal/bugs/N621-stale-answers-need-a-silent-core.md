@@ -11,4 +11,4 @@ A flag in the grant was the other option. It would have changed the wire format,
 
 **Cost.** Four reads a second from each server of such a cell that has no lease.
 
-**Test.** `TestStaleAnswersOutlastACoreThatCannotServe`. `TestMemberIsIsolatedWithAMinorityOfTheCore` was deleted with `GetIsolation`.
+**Test.** `TestStaleAnswersOutlastACoreThatCannotServe`. `TestMemberIsIsolatedWithAMinorityOfTheCore` was deleted with `GetIsolation`. That hid [N700](N700-partial-core-outage-ends-stale-answers.md), whose fix changed the probe.

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -59,6 +61,47 @@ func TestStaleAnswersOutlastACoreThatCannotServe(t *testing.T) {
 		})
 	}
 	waitForStaleAnswers(t, cell)
+}
+
+// The metadata group is the only witness. The core's other group keeps serving its shards.
+func TestStaleAnswersStartWithTheLossOfTheMetadataQuorum(t *testing.T) {
+	t.Parallel()
+	const hostCount = 40
+	cluster := harness.Start(t, harness.Options{
+		NodeCount: 10, CellCount: 1, CellSize: 5, Zones: []string{harness.ExampleZone, formatHostZone(constantOrigin, hostCount)},
+		Arguments: []string{"--max-stale-age", "1h"},
+	})
+	cell, memberIDs := cluster.Cells[0], readStatus(t, cluster).MetadataGroup
+	waitForCurrentAnswers(t, cell)
+	// Each round has at least one renewal, so the rounds outlast a lease and the validity of a probe.
+	requireAnswers := func(expectedErrorCount int) {
+		t.Helper()
+		const roundCount, metric = 8, "stripedns_cell_lease_messages_total"
+		for round := range roundCount {
+			messageCount, err := cell[0].TryReadMetric(metric)
+			require.NoError(t, err)
+			harness.WaitUntil(t, "the next renewal", func() error { return checkMetricAbove(cell[0], metric, messageCount) })
+			for index := range hostCount {
+				question := new(dns.Msg).SetQuestion(formatHost(constantOrigin, index), dns.TypeA).SetEdns0(dns.MinMsgSize, false)
+				response, err := harness.Exchange("tcp", cell[(round+index)%len(cell)].DNS, question, nil)
+				require.NoError(t, err)
+				require.Len(t, response.Answer, 1, "round %d: %s", round, response)
+				require.Len(t, response.IsEdns0().Option, expectedErrorCount, "round %d: %s", round, response)
+			}
+		}
+	}
+	// Both servers of each failure domain fail, so that no member is replaced.
+	for _, id := range memberIDs[:kv.ParityFragments] {
+		domain := (int(id) - 1) % kv.GroupSize
+		harness.KillAll(cluster.Nodes[domain], cluster.Nodes[domain+kv.GroupSize])
+	}
+	requireAnswers(0)
+	cluster.Node(memberIDs[kv.ParityFragments]).Kill()
+	waitForStaleAnswers(t, cell)
+	requireAnswers(1)
+	for _, server := range cell {
+		waitForReadiness(t, cluster, server, http.StatusOK, "")
+	}
 }
 
 func checkMetricAbove(server *harness.Process, name string, limit float64) error {

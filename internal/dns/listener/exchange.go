@@ -81,7 +81,7 @@ func describeError(err error) failure {
 	case errors.Is(err, catalog.ErrZoneExpired):
 		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeInvalidData, "the secondary zone has expired")
 	case errors.Is(err, query.ErrSignatureExpired):
-		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeSignatureExpired, "a stale signature has expired")
+		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeSignatureExpired, "a signature has expired")
 	case errors.Is(err, kv.ErrMayBeLost):
 		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeInvalidData, "the name's records may have been lost")
 	case errors.Is(err, zone.ErrCorruptStripe):

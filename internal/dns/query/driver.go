@@ -69,6 +69,8 @@ type Cluster struct {
 	MinIntentAge time.Duration
 	// HasExpired, if set, reports whether a secondary zone has expired although the catalog does not say so. It must not block.
 	HasExpired func(kv.ZoneID) bool
+	// HasSnapshotKeys, if set, reports whether a zone is known to have the signing keys of the snapshot that lookups read. It must not block.
+	HasSnapshotKeys func(*catalog.Zone) bool
 	// DriverCount is the number of drivers that divide the memory of the page caches among them; 0 counts as 1.
 	DriverCount int
 	// Now and Go, if set, replace time.Now and the go statement.
@@ -202,7 +204,7 @@ func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
 	}
 	d := &Driver[T]{cluster: cluster, sink: sink}
 	d.work.splitRecords, d.work.failovers = cluster.Catalog.GetSplitRecordCache(), map[kv.Key]failover{}
-	d.work.comparisons, d.work.hasExpired = map[kv.Key]comparison{}, cluster.HasExpired
+	d.work.comparisons, d.work.hasExpired, d.work.hasSnapshotKeys = map[kv.Key]comparison{}, cluster.HasExpired, cluster.HasSnapshotKeys
 	d.work.pages.MaxSize = getPageCacheSize(cluster.DriverCount)
 	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error

@@ -83,6 +83,8 @@ type workspace struct {
 	splitRecords *zone.SplitRecordCache
 	// hasExpired is Cluster.HasExpired.
 	hasExpired func(kv.ZoneID) bool
+	// hasSnapshotKeys is Cluster.HasSnapshotKeys.
+	hasSnapshotKeys func(*catalog.Zone) bool
 	// now is the time of the current batch.
 	now timestamp
 	// pages holds interior pages, each with the time of its last read.
@@ -288,6 +290,10 @@ func (r *resolution) advance(latest *catalog.State) step {
 	case r.isDNSSECOK && r.route.Zone != nil && r.route.Zone.Layout.Chain != nil:
 		if r.err == nil && r.needsComparison() {
 			return stepBlock
+		}
+		if r.err == nil && r.route.Zone.Signing != nil && !r.acceptsMirror() && r.getRemainingValidity(r.work.answer.Message) <= 0 {
+			// A cell can still read a primary whose group has no quorum, and so gets no renewals.
+			r.err = ErrSignatureExpired
 		}
 		r.recordProofUsage()
 	}

@@ -52,6 +52,8 @@ type sharedValues struct {
 	templates       zone.DenialTemplates
 	templateZone    *catalog.Zone
 	templatesReadAt timestamp
+	// templateSnapshot is that of the names' stripes in those answers.
+	templateSnapshot kv.SnapshotID
 }
 
 type sharedValue struct {
@@ -59,8 +61,9 @@ type sharedValue struct {
 	name    string
 	key     kv.Key
 	version kv.Index
-	// value is immutable.
-	value []byte
+	// value is immutable, and was read from snapshot unless that is 0.
+	value    []byte
+	snapshot kv.SnapshotID
 	// readAt is 0 until the first read.
 	readAt, usedAt, failedAt timestamp
 	// signingVersion is the version of the zone's zonekeys.Signing at the last read. After it has risen, value may hold
@@ -108,7 +111,7 @@ func (r *resolution) getSharedValue(name []byte, need zone.Need) (value []byte, 
 	entry, now := r.getOrAddSharedValue(name), r.work.now
 	entry.usedAt = now
 	isUsable := need == zone.SharedOptional || !r.isStrict && now.isWithin(maxOutageAge, entry.readAt) &&
-		(!r.isDNSSECOK || entry.signingVersion >= getSigningVersion(r.route.Zone))
+		(!r.isDNSSECOK || entry.signingVersion >= getSigningVersion(r.route.Zone)) && !r.mayHaveOtherKeys(entry.snapshot)
 	if isUsable && (now.isWithin(maxSharedAge, entry.readAt) || now.isWithin(sharedRetryDelay, entry.failedAt)) {
 		entry.owner.templatesReadAt = min(entry.owner.templatesReadAt, entry.readAt)
 		return entry.value, true
@@ -119,7 +122,7 @@ func (r *resolution) getSharedValue(name []byte, need zone.Need) (value []byte, 
 		entry.store(read, r)
 	}
 	read.shared = entry
-	if !isUsable {
+	if !isUsable || read.isRead() && r.mayHaveOtherKeys(read.snapshot) {
 		return r.requireValue(read)
 	}
 	if read.await(zone.Optional) {
@@ -131,11 +134,11 @@ func (r *resolution) getSharedValue(name []byte, need zone.Need) (value []byte, 
 func (e *sharedValue) store(read *stripeRead, r *resolution) {
 	if read.location != mirror.Primary {
 		e.version, e.value = 0, bytes.Clone(read.value)
-	} else if e.version < read.version {
+	} else if e.version < read.version || e.snapshot != read.snapshot {
 		e.version, e.value = read.version, bytes.Clone(read.value)
 	}
 	e.readAt, e.failedAt, e.signingVersion = r.work.now, 0, getSigningVersion(r.route.Zone)
-	e.owner.templatesReadAt = 0
+	e.snapshot, e.owner.templatesReadAt = read.snapshot, 0
 }
 
 // getTemplates returns zone.Query.Templates. It holds only what getSharedValue would return at once.
@@ -147,9 +150,9 @@ func (r *resolution) getTemplates() *zone.DenialTemplates {
 	if shared == nil {
 		return nil
 	}
-	if shared.templateZone != r.route.Zone || !r.work.now.isWithin(maxSharedAge, shared.templatesReadAt) {
+	if shared.templateZone != r.route.Zone || shared.templateSnapshot != r.stripes[0].snapshot || !r.work.now.isWithin(maxSharedAge, shared.templatesReadAt) {
 		shared.templates.Clear()
-		shared.templateZone, shared.templatesReadAt = r.route.Zone, r.work.now
+		shared.templateZone, shared.templateSnapshot, shared.templatesReadAt = r.route.Zone, r.stripes[0].snapshot, r.work.now
 	}
 	return &shared.templates
 }

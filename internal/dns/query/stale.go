@@ -9,6 +9,8 @@ import (
 
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -20,13 +22,14 @@ const (
 	minSignatureSize = 18
 )
 
-// ErrSignatureExpired means that a stale answer would have had an expired signature.
-var ErrSignatureExpired = errors.New("a signature of the stale answer has expired")
+// ErrSignatureExpired means that a stale answer, or one that no mirror can give, would have had an expired signature.
+var ErrSignatureExpired = errors.New("a signature of the answer has expired")
 
 // finishStaleAnswer limits the TTLs of an answer for which a snapshot was read. It fails unless that answer is of one instant, and validates.
 func (r *resolution) finishStaleAnswer(answer *Answer) error {
 	for index := range r.stripes {
-		if read := &r.stripes[index]; read.isUsed && read.snapshot != r.stripes[0].snapshot {
+		read := &r.stripes[index]
+		if read.isUsed && read.snapshot != r.stripes[0].snapshot || read.isRead() && read.need == zone.Required && r.mayHaveOtherKeys(read.snapshot) {
 			return ErrContention
 		}
 	}
@@ -41,6 +44,14 @@ func (r *resolution) finishStaleAnswer(answer *Answer) error {
 		binary.BigEndian.PutUint32(answer.Message[end-len(record.Data)-ttlDistance:], min(record.TTL, uint32(min(maxStaleTTL, remainingSeconds))))
 	}
 	return nil
+}
+
+// mayHaveOtherKeys reports whether a proof or SOA record of snapshot, which is 0 for a current one, may be signed with other keys than
+// the name's stripe. Otherwise they need not be of one instant.
+func (r *resolution) mayHaveOtherKeys(snapshot kv.SnapshotID) bool {
+	served := r.route.Zone
+	return snapshot != r.stripes[0].snapshot && r.isDNSSECOK && served != nil && served.Layout.Chain != nil &&
+		(r.work.hasSnapshotKeys == nil || !r.work.hasSnapshotKeys(served))
 }
 
 // getRemainingValidity returns the seconds until the first signature of a response expires, or math.MaxInt64 if it has none.

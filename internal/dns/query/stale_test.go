@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/query"
@@ -42,6 +43,48 @@ func TestStaleAnswerUsesOneSnapshot(t *testing.T) {
 		_, err := resolveWithDNSSEC(t, process.NewResolver(), "alias.example.", dns.TypeA, 1)
 		require.ErrorIs(t, err, expectedErr, "the target is of snapshot %d", targetSnapshot)
 	}
+}
+
+// The resolver has cached the SOA record and the proofs from the core, and the apex has changed since the snapshot.
+func TestStaleDenialUsesCurrentSignaturesOnlyWithTheSameKeys(t *testing.T) {
+	process, now := querytest.NewCluster(t, exampleZone), time.Now().Unix()
+	process.Sign("example.", dnssec.NSEC3)
+	for hasSnapshotKeys, expectedErr := range map[bool]error{true: nil, false: query.ErrContention} {
+		process.GetSnapshot, process.HasSnapshotKeys = nil, func(*catalog.Zone) bool { return hasSnapshotKeys }
+		resolver := process.NewResolver()
+		resolveAbsentName := func(expectedErr error) {
+			t.Helper()
+			// The later lookups use the denial templates.
+			for range 3 {
+				_, err := resolveWithDNSSEC(t, resolver, "absent.example.", dns.TypeA, now)
+				require.ErrorIs(t, err, expectedErr, "hasSnapshotKeys is %v", hasSnapshotKeys)
+			}
+		}
+		resolveAbsentName(nil)
+		process.GetSnapshot = func(key kv.Key) kv.SnapshotID {
+			if key == process.GetKey("example.") {
+				return 0
+			}
+			return testSnapshot
+		}
+		resolveAbsentName(expectedErr)
+		process.GetSnapshot = func(kv.Key) kv.SnapshotID { return testSnapshot }
+		resolveAbsentName(nil)
+	}
+}
+
+// A cell keeps the last value of an apex whose group has no quorum.
+func TestSOAQueryFailsWithAnExpiredSignature(t *testing.T) {
+	process := querytest.NewCluster(t, exampleZone)
+	process.Sign("example.", dnssec.NSEC3)
+	resolver := process.NewResolver()
+	records, err := resolveWithDNSSEC(t, resolver, "example.", dns.TypeSOA, time.Now().Unix())
+	require.NoError(t, err)
+	expiry := int64(records[1].(*dns.RRSIG).Expiration)
+	_, err = resolveWithDNSSEC(t, resolver, "example.", dns.TypeSOA, expiry-1)
+	require.NoError(t, err)
+	_, err = resolveWithDNSSEC(t, resolver, "example.", dns.TypeSOA, expiry)
+	require.ErrorIs(t, err, query.ErrSignatureExpired)
 }
 
 func TestStaleAnswerEndsWithItsSignatures(t *testing.T) {

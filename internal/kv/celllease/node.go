@@ -135,7 +135,7 @@ func (n *Node) Receive(from kv.ServerID, payload []byte) error {
 	case *grant:
 		n.holder.handleGrant(from, received)
 	case *probe:
-		n.witness.handleProbe(from, received)
+		n.witness.handleProbe(from, version, received)
 	}
 	if n.revoker != nil {
 		n.revoker.handleMessage(from, version, received)
@@ -170,7 +170,11 @@ func (n *Node) ReportGates(overdue []kv.Generation) {
 }
 
 func (n *Node) send(sent message, servers ...kv.ServerID) {
-	payload := encodeMessage(n.plan.Version, sent)
+	n.sendWithVersion(n.plan.Version, sent, servers...)
+}
+
+func (n *Node) sendWithVersion(version kv.CatalogVersion, sent message, servers ...kv.ServerID) {
+	payload := encodeMessage(version, sent)
 	for _, server := range servers {
 		n.options.Send(server, payload)
 	}

@@ -1,6 +1,7 @@
 package celllease
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -209,4 +210,22 @@ func TestLeaderWithoutAPathToTheRevokerOutlastsACell(t *testing.T) {
 		f.leaderID, f.isLeaderCutOff, f.cutOff[1] = leaderID, true, true
 		f.runUntil(10*time.Second, func() bool { return f.getServer(leaderID).node.plan.findGroup(generation) == nil })
 	}
+}
+
+// The witness refuses generation 1 because of a probe, before its catalog has that revocation.
+func TestGrantAnnouncesTheRevocationOfAProbe(t *testing.T) {
+	t.Parallel()
+	const revokerID, holderID, revocationVersion = 1, 2, kv.CatalogVersion(7)
+	var lastPayload []byte
+	node := New(Options{
+		Server: 3, Now: func() time.Duration { return 0 }, Random: rand.New(rand.NewPCG(1, 0)), OnCatalogVersion: func(kv.CatalogVersion) {},
+		Send: func(_ kv.ServerID, payload []byte) { lastPayload = payload },
+	})
+	node.ConfirmPlan(Plan{CatalogVersion: revocationVersion - 1, Core: []kv.ServerID{revokerID}})
+	require.NoError(t, node.Receive(revokerID, encodeMessage(revocationVersion, &probe{Revoked: []kv.Generation{1}})))
+	require.NoError(t, node.Receive(holderID, encodeMessage(0, &request{Generations: []kv.Generation{1, 2}})))
+	version, received, err := decodeMessage(lastPayload)
+	require.NoError(t, err)
+	require.Equal(t, []kv.Generation{2}, received.(*grant).Generations)
+	require.Equal(t, revocationVersion, version)
 }

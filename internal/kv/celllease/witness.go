@@ -14,6 +14,8 @@ type witness struct {
 	// refused and retiredSet hold the revocations of probes that are ahead of the plan.
 	refused    []kv.Generation
 	retiredSet uint64
+	// probedVersion is the highest State.Version of a probe. The grants show it, so no holder renews a lease without learning of those revocations.
+	probedVersion kv.CatalogVersion
 }
 
 // isRefusedByPlan stays true in every later plan. A generation that is newer than the plan can be revoked only by a probe.
@@ -34,11 +36,11 @@ func (w *witness) handleRequest(from kv.ServerID, requested *request) {
 	reply.Generations = slices.DeleteFunc(reply.Generations, func(generation kv.Generation) bool {
 		return isStopped || !w.isConfirmed || w.isRefusedByPlan(generation) || slices.Contains(w.refused, generation)
 	})
-	w.send(reply, from)
+	w.sendWithVersion(max(w.plan.Version, w.probedVersion), reply, from)
 }
 
 // handleProbe trusts only the core, so that a cell cannot stop the others.
-func (w *witness) handleProbe(from kv.ServerID, received *probe) {
+func (w *witness) handleProbe(from kv.ServerID, version kv.CatalogVersion, received *probe) {
 	if !slices.Contains(w.plan.Core, from) {
 		return
 	}
@@ -47,6 +49,6 @@ func (w *witness) handleProbe(from kv.ServerID, received *probe) {
 			w.refused = append(w.refused, generation)
 		}
 	}
-	w.retiredSet = max(w.retiredSet, received.RetiredSet)
+	w.retiredSet, w.probedVersion = max(w.retiredSet, received.RetiredSet), max(w.probedVersion, version)
 	w.send(&probeReply{probeID: received.probeID, Start: w.nonce, Clock: w.now}, from)
 }

@@ -51,7 +51,8 @@ func (s *replicaStore) getCellLog() cellwire.Log {
 // bufferForCells takes the records of the applied entry at index.
 func (s *replicaStore) bufferForCells(index kv.Index, records []kv.KeyedRecord) {
 	s.cellBuffer.AddApplied(s.env.now, kv.Position{Term: s.log.getTerm(index), Index: index}, s.Cells.Groups, records)
-	if len(s.Cells.Groups) > 0 {
+	// The shard has had cells. If their groups are all revoked, they need these deletions to return without clearing their tables.
+	if s.Cells.CatalogVersion != 0 {
 		s.cellDeletions.Add(index-1, index, records, s.table.Len())
 	}
 }

@@ -39,6 +39,8 @@ type Process struct {
 	LacksStableIndex bool
 	// GetSnapshot, unless nil, returns the Snapshot of each result of the read loops.
 	GetSnapshot func(kv.Key) kv.SnapshotID
+	// HasSnapshotKeys is that of query.Cluster.
+	HasSnapshotKeys func(*catalog.Zone) bool
 
 	t testing.TB
 }
@@ -116,7 +118,7 @@ func (p *Process) GetKey(stripeName string) kv.Key {
 // GetCluster returns the process's access to the cluster. Each read of a loop runs in a goroutine,
 // so Store.ReadHook may block it.
 func (p *Process) GetCluster() query.Cluster {
-	return query.Cluster{Store: p.Store, Catalog: p.Catalog, NewReadLoop: func(handler readclient.Handler) (query.ReadLoop, error) {
+	return query.Cluster{Store: p.Store, Catalog: p.Catalog, HasSnapshotKeys: p.HasSnapshotKeys, NewReadLoop: func(handler readclient.Handler) (query.ReadLoop, error) {
 		return &loop{process: p, handler: handler}, nil
 	}}
 }

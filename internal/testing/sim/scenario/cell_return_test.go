@@ -152,3 +152,29 @@ func TestPausedMemberIsNotStreamedWhatItFills(t *testing.T) {
 	c.expect(counters.PartialFills.Load() == 1 && counters.Values.Load() == valueCount+1, "P fills once, and is streamed only the first write")
 	c.verify()
 }
+
+// requireTablesOutlastARevocation revokes the only cell, deletes a key, calls duringOutage, and lets the cell return.
+func (c *cellCluster) requireTablesOutlastARevocation(duringOutage func()) {
+	c.t.Helper()
+	counters := c.P.GetCounters()
+	fullFillCount := counters.Fills.Load() - counters.PartialFills.Load()
+	c.setBothWays(listNodes(c.Servers...), listNodes(c.CellServers...), world.Disconnected)
+	successor := c.AddGeneration(dataShard, c.group.Servers)
+	c.EndGeneration(dataShard, c.group, nil)
+	c.group = successor
+	c.RunFor(settlingTime)
+	c.changeManyKeys(rand.New(rand.NewPCG(1, 0)), changedZone, 10, nil)
+	c.deleteKey()
+	c.RunFor(3 * shortBufferAge)
+	duringOutage()
+	c.setBothWays(listNodes(c.Servers...), listNodes(c.CellServers...), world.Connected)
+	c.RunFor(10 * settlingTime)
+	c.expect(counters.PartialFills.Load() > 0 && !c.P.GetRecord(c.key).HasValue(), "P has filled the deletion")
+	c.expect(counters.Fills.Load()-counters.PartialFills.Load() == fullFillCount, "P has kept its table")
+	c.verify()
+}
+
+// The tables hold the snapshot that the cell needs if its return is interrupted.
+func TestOnlyCellKeepsItsTablesAfterARevocation(t *testing.T) {
+	newCellCluster(t, shortenBuffer).requireTablesOutlastARevocation(func() {})
+}
