@@ -17,10 +17,10 @@ const (
 
 func shortenBuffer(tuning *shard.Tuning) { tuning.Cells.BufferAge = shortBufferAge }
 
-// runWhileServing requires that count members serve at each instant of duration.
-func (c *cellCluster) runWhileServing(duration time.Duration, count int) {
+// runWhileServing requires that all members serve at each instant of duration.
+func (c *cellCluster) runWhileServing(duration time.Duration) {
 	c.t.Helper()
-	hasStopped := c.RunUntil(duration, func() bool { return c.CountServing(dataShard, c.group) < count })
+	hasStopped := c.RunUntil(duration, func() bool { return c.CountServing(dataShard, c.group) < kv.GroupSize })
 	c.expect(!hasStopped, "no member stops serving")
 }
 
@@ -50,7 +50,7 @@ func TestReturningMembersFillOnlyWhatTheyHaveMissed(t *testing.T) {
 	c.passBuffer()
 	filledCount, coreBytes := c.P.GetCounters().FilledValues.Load(), c.countFillBytesOfCore()
 	c.setFeed(world.Connected, c.P, c.Q)
-	c.runWhileServing(settlingTime, kv.GroupSize)
+	c.runWhileServing(settlingTime)
 	filledCount = c.P.GetCounters().FilledValues.Load() - filledCount
 	c.expect(filledCount >= missedCount && filledCount < 2*missedCount, "P fills about as many keys as it has missed")
 	c.expect(c.countFillBytesOfCore()-coreBytes < missedCount*kv.KeySize, "the core sends no values")
@@ -73,7 +73,7 @@ func TestLeaderWithAnEmptyBufferStopsNoMember(t *testing.T) {
 	c.await("the leadership of B", func() bool { return getStatus(c.B).Leading })
 	c.connect(c.Servers...)
 	c.setFeed(world.Connected, c.CellServers...)
-	c.runWhileServing(settlingTime, kv.GroupSize)
+	c.runWhileServing(settlingTime)
 	c.expect(c.P.GetCounters().PartialFills.Load() > 0 && !c.P.GetRecord(c.key).HasValue(), "P has filled the deletion")
 	c.verify()
 }
@@ -128,9 +128,9 @@ func TestPartialFillWaitsForASlowSourceOfTheDeletions(t *testing.T) {
 	c.setOneWay(listNodes(c.Q, c.R, c.S, c.T), listNodes(c.P), world.Disconnected)
 	c.setFeed(world.Connected, c.P)
 	c.await("the fill of P", func() bool { return c.P.GetCounters().PartialFills.Load() > 0 })
-	c.runWhileServing(3*time.Second, kv.GroupSize)
+	c.runWhileServing(3 * time.Second)
 	c.setOneWay(listNodes(c.Q, c.R, c.S, c.T), listNodes(c.P), world.Connected)
-	c.runWhileServing(2*settlingTime, kv.GroupSize)
+	c.runWhileServing(2 * settlingTime)
 	c.verify()
 }
 
