@@ -16,7 +16,7 @@ const (
 	idleProbeInterval      = 10 * time.Second
 	// recoveryProbeInterval applies to a server without a quorum, which gets no updates that would show its recovery.
 	recoveryProbeInterval = time.Second
-	// A link is silent once its probe has taken silenceSlack more than twice the shortest round trip, and fails at failureSlack more.
+	// A link is silent once its probe has taken silenceSlack more than twice its roundTrip, and fails at failureSlack more.
 	silenceSlack, failureSlack = 100 * time.Millisecond, time.Second
 	// connectTimeout covers a TLS handshake between distant sites.
 	connectTimeout = 3 * time.Second
@@ -35,10 +35,11 @@ const (
 type link struct {
 	server kv.ServerID
 	call   callFunc
-	// called and probeRequests wake the goroutine that probes, which alone uses roundTrip.
+	// called and probeRequests wake the goroutine that probes, which alone uses roundTrip and lastProbeDuration.
 	called, probeRequests chan struct{}
-	roundTrip             time.Duration
-	pendingCount          atomic.Int64
+	// roundTrip is the duration of the shorter of the last two probes, so it follows a change of route, but not a single pause.
+	roundTrip, lastProbeDuration time.Duration
+	pendingCount                 atomic.Int64
 	// busySince is the last time at which pendingCount left 0.
 	busySince   atomic.Pointer[time.Time]
 	lastReading atomic.Pointer[clockReading]
@@ -87,7 +88,7 @@ func signal(channel chan struct{}) {
 
 func newLink(server kv.ServerID, call callFunc) *link {
 	l := &link{
-		server: server, call: call, roundTrip: connectTimeout,
+		server: server, call: call, roundTrip: connectTimeout, lastProbeDuration: connectTimeout,
 		called: make(chan struct{}, 1), probeRequests: make(chan struct{}, 1), failed: make(chan struct{}),
 	}
 	l.period.Store(&responsivePeriod{ended: make(chan struct{})})
@@ -134,7 +135,8 @@ func (l *link) probe(ctx context.Context) (hasAnswered bool) {
 	}
 	l.lastReading.Store(&clockReading{response.SentAt, time.Now()})
 	l.recordHealth(response)
-	l.roundTrip = min(l.roundTrip, time.Since(startedAt))
+	duration := time.Since(startedAt)
+	l.roundTrip, l.lastProbeDuration = min(l.lastProbeDuration, duration), duration
 	l.setResponsive(true)
 	// This probe serves the requests that were made meanwhile.
 	select {

@@ -122,3 +122,46 @@ func TestSlowServerGetsUpdatesOnlyWhileNoOtherAnswers(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestSessionsOpenAfterTheRoundTripRises(t *testing.T) {
+	state := catalogtest.NewGenesis(t, 5)
+	for _, expectedRoundTrip := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var roundTrip atomic.Int64
+			roundTrip.Store(int64(20 * time.Millisecond))
+			client := &Client{getState: func() *catalog.State { return state }}
+			client.call = func(ctx context.Context, _ kv.ServerID, _ Update) (timedResponse, error) {
+				return timedResponse{}, timeutil.Sleep(ctx, time.Duration(roundTrip.Load()))
+			}
+			go client.Run(t.Context())
+			measureOpenSession := func() time.Duration {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				startedAt := time.Now()
+				_, err := client.OpenSession(ctx)
+				require.NoError(t, err)
+				return time.Since(startedAt)
+			}
+			time.Sleep(time.Second)
+			roundTrip.Store(int64(expectedRoundTrip))
+			t.Logf("the first session at %v opens after %v", expectedRoundTrip, measureOpenSession())
+			time.Sleep(3 * idleProbeInterval)
+			require.Equal(t, expectedRoundTrip, measureOpenSession())
+		})
+	}
+}
+
+func TestOneSlowProbeDoesNotRaiseTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const short, long = 20 * time.Millisecond, 500 * time.Millisecond
+		var delay time.Duration
+		l := newLink(1, func(ctx context.Context, _ kv.ServerID, _ Update) (timedResponse, error) {
+			return timedResponse{}, timeutil.Sleep(ctx, delay)
+		})
+		for _, step := range []struct{ delay, expected time.Duration }{{short, short}, {long, short}, {long, long}, {short, short}} {
+			delay = step.delay
+			require.True(t, l.probe(t.Context()))
+			require.Equal(t, step.expected, l.roundTrip)
+		}
+	})
+}
