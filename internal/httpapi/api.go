@@ -205,9 +205,11 @@ func (h *Handler) register(route route) {
 }
 
 // checkArrival refuses a change that has waited for clusterTimeout, because its client may have sent a later one to another server.
+// The result of computeTransferTime does not count as a wait.
 func (e *exchange) checkArrival() error {
-	if wait := time.Since(httpserver.GetArrival(e.request)); wait >= clusterTimeout {
-		return newError(http.StatusServiceUnavailable, "nothing has changed: the request has waited for %.1f s, and must start within %v", wait.Seconds(), clusterTimeout)
+	transferTime, _ := e.request.Context().Value(transferTimeKey{}).(time.Duration)
+	if wait, timeout := time.Since(httpserver.GetArrival(e.request)), clusterTimeout+transferTime.Truncate(time.Second/10); wait >= timeout {
+		return newError(http.StatusServiceUnavailable, "nothing has changed: the request has waited for %.1f s, and must start within %v", wait.Seconds(), timeout)
 	}
 	return nil
 }

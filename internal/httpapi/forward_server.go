@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +25,21 @@ import (
 // maxForwardedReads bounds the forwarded reads in progress, as the limit on connections does for direct ones.
 // Changes have deadlines instead, so reads cannot block them.
 const maxForwardedReads = 1024
+
+// maxTransferTime is the time in which a new zone or a diff of maxForwardedBytes must cross from a cell to the core.
+const maxTransferTime = 20 * time.Second
+
+// transferTimeKey is the context key of the result of computeTransferTime.
+type transferTimeKey struct{}
+
+// computeTransferTime returns how much later than clusterTimeout a forwarded request of messageBytes may start. Only a new zone and a diff
+// get any: their clients must allow for changeTimeout anyway, while that of a PATCH may send a newer value after clusterTimeout.
+func computeTransferTime(request *http.Request, messageBytes int) time.Duration {
+	if request.Method != http.MethodPost || !strings.HasPrefix(request.URL.Path, zonesPath) {
+		return 0
+	}
+	return maxTransferTime * time.Duration(min(messageBytes, maxForwardedBytes)) / maxForwardedBytes
+}
 
 var errResponseAborted = errors.New("the response was aborted")
 
@@ -58,7 +74,8 @@ func (s *forwardServer) handleRequest(ctx context.Context, forwarded forwardedRe
 		arrival = arrival.Add(min(time.Unix(0, forwarded.ArrivedAt).Sub(arrival), 0))
 	}
 	request.RemoteAddr = forwarded.Client
-	stream := s.startStream(request.WithContext(httpserver.WithArrival(context.WithoutCancel(ctx), arrival)))
+	requestContext := context.WithValue(context.WithoutCancel(ctx), transferTimeKey{}, computeTransferTime(request, len(forwarded.Message)))
+	stream := s.startStream(request.WithContext(httpserver.WithArrival(requestContext, arrival)))
 	part, err := stream.readPart(ctx, cmp.Or(forwarded.MaxPartBytes, maxForwardedBytes))
 	if err != nil {
 		return forwardedResponse{}, err

@@ -362,3 +362,28 @@ func TestACellCountsEveryCopyOfABody(t *testing.T) {
 	f.expectStatus(http.StatusBadRequest, http.MethodPatch, examplePath, body)
 	require.EqualValues(t, 5*len(body), <-heldBytes)
 }
+
+func TestOnlyALargeZoneOrDiffGetsTimeToReachTheCore(t *testing.T) {
+	f := newCellFixture(t)
+	// With the padding, a body gets 5 s more.
+	padding := strings.Repeat(strings.Repeat(" ", 1023)+"\n", 2<<10)
+	delayRequests := func(delay time.Duration) {
+		transport.Handle(f.corePeer, forwardMethod, func(ctx context.Context, request forwardedRequest) (forwardedResponse, error) {
+			request.ArrivedAt -= int64(delay)
+			return f.server.handleRequest(ctx, request)
+		})
+	}
+	expectRefusal := func(method, path, body string) {
+		require.Contains(t, f.expectStatus(http.StatusServiceUnavailable, method, path, padding+body), "nothing has changed")
+	}
+	delayRequests(clusterTimeout + 6*time.Second)
+	expectRefusal(http.MethodPost, zonesPath, formatNewZone("large.", 1))
+	expectRefusal(http.MethodPost, examplePath+"/diff", exampleZone)
+
+	delayRequests(clusterTimeout)
+	expectRefusal(http.MethodPatch, examplePath, formatPatch(formatEdit("REPLACE", "www.example.", "A", "192.0.2.66")))
+	expectRefusal(http.MethodPut, examplePath, `{"account": "late"}`)
+	expectRefusal(http.MethodDelete, examplePath, "")
+	f.expectStatus(http.StatusCreated, http.MethodPost, zonesPath, padding+formatNewZone("large.", 1))
+	f.expectStatus(http.StatusOK, http.MethodPost, examplePath+"/diff", padding+exampleZone)
+}

@@ -9,7 +9,7 @@
 **Fix.** API requests use the [links of the updates](../forwarding-through-a-cell.md), and carry their arrival on the clock of the core's server. Every change, forwarded or not, is refused if it reaches its
 handler over 5 s after its arrival, and ends 150 s after it.
 
-**Cost.** A body must cross from the cell to the core within those 5 s, so 8 MiB needs a link of about 14 Mbit/s. The limit was 25 s.
+**Cost.** A body must cross from the cell to the core within those 5 s, so 8 MiB needs a link of about 14 Mbit/s. The limit was 25 s, which [N721](N721-large-body-on-a-slow-link.md) restores for a new zone and a diff.
 
 **Test.** `TestALateChangeIsRefused` and `TestChangesThatWaitedInAPausedServerAreRefused`. Three reproductions pass unchanged. The fourth counted the requests that had no response after 7 s, and the cell now
 answers those with 503. A copy that counts every request without status 204 shows 11 of 19 names overwritten before the fix, and 0 of 7 after it.
