@@ -10,4 +10,4 @@
 
 **Cost.** One entry in a temporary map for each removed record of a delta that is decoded.
 
-**Test.** `TestOnlyUpdatesCancelARecord`.
+**Test.** `TestOnlyUpdatesCancelARecord`. Its 11 orders are now in `TestOnlyUpdatesAreChangesOfARecord`.

@@ -12,7 +12,7 @@ The same mistake was in the path between a leader and the revoker. If it was cut
 A standby now records a revocation after 4 s of complaints, and probes the servers with an old catalog (`TestLeaderWithoutAPathToTheRevokerOutlastsACell` in `internal/kv/celllease`).
 
 The new messages changed the random numbers of two scenarios that passed only with most scheduler seeds. `TestReadRepairsACorruptFragmentOfACell` could damage a fragment's trailer, which a read does not decode,
-and now damages the coded part. `TestBalancingWaitsWhileItNeedsASlowVoter` showed a fault: the delay of a balancing transfer counted from the start of the term, and now counts from the loss of a fast quorum.
+and now damages each byte of the coded part in turn. `TestScrubRepairsACorruptTrailerOfACell` covers the trailer. `TestBalancingWaitsWhileItNeedsASlowVoter` showed a fault: the delay of a balancing transfer counted from the start of the term, and now counts from the loss of a fast quorum.
 
 **Tests.** `TestWritesAndCellsOutlastEachFaultOfOnePath`, `TestLeaderWithoutCellsPassesItsShardsOn`, `TestRestartedCoreLeavesALeaderWithoutCells`, `TestPreferredLeaderReturnsOnlyWithItsPath` and
 `TestInterruptedCellMovesNoShard` in `internal/testing/sim/scenario`. The random seeds with cells require service during a lasting fault of one path.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -103,18 +105,47 @@ func TestAbsenceAfterAFillHasTheFillsIndex(t *testing.T) {
 	})
 }
 
-func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
-	c := newCellCluster(t)
+// measureFragment returns the size of the coded part of R's fragment, and that of the whole fragment, which ends in a trailer.
+func (c *cellCluster) measureFragment() (codedSize, size int) {
+	record := c.R.GetRecord(c.key)
+	hint := erasure.GetHint(&record)
+	c.expect(len(hint) > 0, "the fragment has a trailer")
+	// The hint is followed by its size and a magic byte.
+	return len(record.Data) - len(hint) - 2, len(record.Data)
+}
+
+// corruptFragment damages the byte at offset in R's fragment.
+func (c *cellCluster) corruptFragment(offset int) (isRepaired func() bool) {
 	intact := bytes.Clone(c.R.GetRecord(c.key).Data)
-	// Corrupt picks a random byte, and a read decodes the value without the trailer that ends a fragment.
-	for bytes.HasPrefix(c.R.GetRecord(c.key).Data, intact[:len(intact)/2]) {
-		c.expect(c.R.Corrupt(c.key), "R has a fragment")
+	isRepaired = func() bool { return bytes.Equal(c.R.GetRecord(c.key).Data, intact) }
+	c.expect(c.R.CorruptByte(c.key, func(int) int { return offset }) && !isRepaired(), "R has a damaged fragment")
+	return isRepaired
+}
+
+func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
+	codedSize, _ := newCellCluster(t).measureFragment()
+	for offset := range codedSize {
+		c := newCellCluster(t)
+		isRepaired := c.corruptFragment(offset)
+		c.readInCell(c.P, c.Q, c.R)
+		c.expect(c.readInCell(c.P, c.Q, c.R, c.S), "three intact fragments answer")
+		c.RunFor(settlingTime)
+		c.expect(isRepaired(), "R has the intact fragment again")
+		c.verify()
 	}
-	c.readInCell(c.P, c.Q, c.R)
-	c.expect(c.readInCell(c.P, c.Q, c.R, c.S), "three intact fragments answer")
-	c.RunFor(settlingTime)
-	c.expect(bytes.Equal(c.R.GetRecord(c.key).Data, intact), "R has the intact fragment again")
-	c.verify()
+}
+
+// A read decodes the value without R's trailer, so it cannot notice this damage.
+func TestScrubRepairsACorruptTrailerOfACell(t *testing.T) {
+	codedSize, size := newCellCluster(t).measureFragment()
+	for offset := codedSize; offset < size; offset++ {
+		c := newCellCluster(t)
+		isRepaired := c.corruptFragment(offset)
+		c.expect(c.readInCell(c.P, c.Q, c.R), "the damaged fragment and two others answer")
+		c.RunFor(2 * cellmember.GetDefaultTuning().ScrubPause)
+		c.expect(isRepaired(), "R has the intact fragment again")
+		c.verify()
+	}
 }
 
 // A relay needs two round trips to the core for a large value, and then cannot return it. The front end

@@ -205,7 +205,7 @@ func (s *Server) Corrupt(key kv.Key, isOnDisk bool) bool {
 			return false
 		}
 	} else {
-		s.corruptTable(key)
+		s.corruptTable(key, w.Random.IntN)
 	}
 	w.corruptedSlots[keyVersion{key, intact.Version}] |= 1 << s.Slot
 	s.trackCorruption(id, key, intact)
@@ -218,24 +218,27 @@ type keyVersion struct {
 	version kv.Index
 }
 
-func (m *machine) corruptTable(key kv.Key) {
+func (m *machine) corruptTable(key kv.Key, chooseOffset func(size int) int) {
 	damaged, table := m.GetRecord(key), m.tables.Get(key.Shard(m.world.GetShardCount()))
 	damaged.Data = bytes.Clone(damaged.Data)
-	damaged.Data[m.world.Random.IntN(len(damaged.Data))] ^= 0xff
+	damaged.Data[chooseOffset(len(damaged.Data))] ^= 0xff
 	table.Lock()
 	table.Put(key, damaged)
 	table.Unlock()
 }
 
 // Corrupt damages the server's fragment of key. It returns false if it has none, or if that value tolerates no further damage.
-func (s *CellServer) Corrupt(key kv.Key) bool {
+func (s *CellServer) Corrupt(key kv.Key) bool { return s.CorruptByte(key, s.world.Random.IntN) }
+
+// CorruptByte is Corrupt for the byte at the offset that chooseOffset returns for the size of the fragment.
+func (s *CellServer) CorruptByte(key kv.Key, chooseOffset func(size int) int) bool {
 	w, record := s.world, s.GetRecord(key)
 	slots := w.corruptedSlots[keyVersion{key, record.Version}].With(s.Slot)
 	if len(record.Data) == 0 || slots.Count() > kv.ParityFragments {
 		return false
 	}
 	w.corruptedSlots[keyVersion{key, record.Version}] = slots
-	s.corruptTable(key)
+	s.corruptTable(key, chooseOffset)
 	w.Tracef("node %d: == corrupted key %s version %d", s.ID, key, record.Version)
 	return true
 }
