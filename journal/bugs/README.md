@@ -519,7 +519,13 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N682: `restore` failed zones or ended their colocation in a cluster with over 16 colocated zones](N682-restore-exceeds-the-colocation-limit.md)
 - [N685: a repeated `restore --replace` reverted the intact shards](N685-repeated-restore-reverts-intact-shards.md)
 - [N690: a refused `node remove --stopped` left its servers recorded as stopped witnesses](N690-refused-removal-keeps-statement.md)
+- [N700: the loss of one group of the core ended the stale answers of the only cell](N700-partial-core-outage-ends-stale-answers.md)
+- [N701: an interrupted return emptied the tables of the only cell](N701-interrupted-return-empties-only-cell.md)
 - [N702: a DNAME record evaded the limit on deletions](N702-dname-evades-limit.md)
+- [N703: a stale denial could have signatures of a key that the snapshot lacks](N703-stale-denial-with-newer-signatures.md)
+- [N704: a cell answered a query for the SOA record with an expired signature](N704-soa-query-with-expired-signature.md)
+- [N705: a snapshot could span a revocation that no grant had announced](N705-grant-hides-a-revocation.md)
+- [N706: a gateway or core server that starts during an outage serves a secondary zone past its EXPIRE time](N706-expire-counts-from-the-start.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)
