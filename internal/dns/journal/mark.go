@@ -3,6 +3,7 @@ package journal
 import (
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -17,6 +18,7 @@ type Mark struct {
 
 // IsUnwritten reports whether the journal proves that the evaluated key has no Change from position on. Unlike a version, that also
 // detects the creation and deletion of an absent key, and a note. It reports false if a record is trimmed, or if there are too many.
+// As in zone.MatchesVersion, a new serial of the sequencer is no change.
 func IsUnwritten(entry kv.Entry, position uint64) bool {
 	counterKey := entry.MakeKey(kv.JournalZone, counterSuffix)
 	counter, _ := entry.Get(counterKey)
@@ -34,7 +36,7 @@ func IsUnwritten(entry kv.Entry, position uint64) bool {
 		var err error
 		events, err = parseRecord(events[:0], record, Event{Position: number * recordCapacity})
 		isUnwritten = isUnwritten && err == nil && !slices.ContainsFunc(events, func(event Event) bool {
-			return event.Kind == Change && event.Position >= position && event.Key == entry.GetKey()
+			return event.Kind == Change && event.Position >= position && event.Key == entry.GetKey() && !zone.HasOnlyNewSerial(event.New)
 		})
 	}
 	return isUnwritten
