@@ -300,13 +300,18 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 	keys := l.makeSegmentKeys(served.ID, h.Generation, h.FirstSegment, min(h.NextSegment, h.FirstSegment+count))
 	results, err := l.getJournals().ReadValues(ctx, keys)
 	h.TrimTime = 0
+	// Splits and notes after the latest seal count as sealed, but the next delta begins at that seal.
+	firstKeptBatch := h.SealedCount
+	if h.Serial != nil && h.Run != nil && !isShortOfSpace {
+		firstKeptBatch = min(firstKeptBatch, h.Run.LastBatch)
+	}
 	var deletions, parts []kv.Key
 	for index := 0; index < len(keys) && err == nil; index++ {
 		var batches []batch
 		if err = decodeValue(results[index].Value, &batches); len(batches) == 0 {
 			// An interrupted round has deleted it.
 			h.SegmentsSize -= h.SegmentsSize / int64(h.NextSegment-h.FirstSegment)
-		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || h.SegmentsSize <= minHistorySize || h.SegmentsSize <= targetSize &&
+		} else if last := batches[len(batches)-1]; last.Number >= firstKeptBatch || h.SegmentsSize <= minHistorySize || h.SegmentsSize <= targetSize &&
 			(now-last.Time < minRetention.Microseconds() || h.SegmentsSize <= sizeLimit && now-last.Time < retention.GetDuration().Microseconds()) {
 			h.TrimTime = now + time.Second.Microseconds()
 			break
