@@ -54,7 +54,7 @@ func (l *Log) tryReadLastChanges(ctx context.Context, served *catalog.Zone, seri
 		err = l.checkReleased(ctx, before.cursor, served.ID)
 	}
 	if err == nil {
-		unsealed, err = sumChanges(func(visit recordVisitor) error { return l.visitChangesSince(ctx, served, before, visit) })
+		unsealed, err = sumChanges(func(visit recordVisitor) error { return l.visitChangesSince(ctx, served, before, false, visit) })
 	}
 	if err != nil {
 		return nil, Delta{}, err
@@ -92,7 +92,7 @@ func (l *Log) checkReleased(ctx context.Context, current *cursor, id kv.ZoneID) 
 func (l *Log) WaitUntilPublished(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
 	for poll := l.newPoller(timeout); ; {
 		state, err := l.readZoneState(ctx, id, poll)
-		if err == nil && len(state.unpublished) == 0 || err != nil && !errors.Is(err, ErrConcurrentChange) {
+		if err != nil || len(state.unpublished) == 0 {
 			return err
 		}
 		if err := poll.sleep(ctx); err != nil {

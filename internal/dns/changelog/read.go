@@ -43,7 +43,7 @@ var (
 type zoneState struct {
 	cursor *cursor
 	head   *head
-	// unpublished holds the zone's events that are not in head, among them all that preceded the read.
+	// unpublished holds the zone's events that are not in head, among them all that preceded the read. See mayRepeatEvents.
 	unpublished []journal.Event
 	// journalEnds holds the position in each journal up to which head and unpublished have all events.
 	journalEnds []uint64
@@ -54,6 +54,10 @@ func (z *zoneState) isApplied(id kv.ZoneID) bool {
 	_, isChanged := slices.BinarySearch(z.cursor.Changed, id)
 	return !isChanged || z.head.Round >= z.cursor.Round
 }
+
+// mayRepeatEvents reports whether a round was published between the reads of the cursor and the head, so that unpublished may also hold
+// events of head. A reader whose round trip exceeds the duration of a round gets no other state of a busy zone.
+func (z *zoneState) mayRepeatEvents() bool { return z.head.Round > z.cursor.Round }
 
 func (l *Log) readCursorAndHead(ctx context.Context, id kv.ZoneID) (*zoneState, error) {
 	current, err := l.readCursor(ctx)
@@ -75,10 +79,6 @@ func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID, poll *poller) (st
 	for attemptCount := 0; attemptCount < maxReadAttempts; {
 		if state, err = l.readCursorAndHead(ctx, id); err != nil || state.cursor.version == 0 {
 			return state, err
-		}
-		if state.head.Round > state.cursor.Round {
-			attemptCount, err = attemptCount+1, ErrConcurrentChange
-			continue
 		}
 		cut, isCutNewer := &state.cursor.To, pass != nil
 		if !state.isApplied(id) {

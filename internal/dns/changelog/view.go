@@ -79,7 +79,7 @@ func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewS
 		return nil, err
 	}
 	view := &View{changed: map[kv.Key]*changedStripe{}, start: before}
-	if err := l.visitChangesSince(ctx, served, before, view.addChange); err != nil {
+	if err := l.visitChangesSince(ctx, served, before, true, view.addChange); err != nil {
 		return nil, err
 	}
 	// The start of the generation is no serial: it may divide a transaction, or precede a clock serial's end.
@@ -123,7 +123,7 @@ func (s *zoneState) predictSOA(served *catalog.Zone, stored []byte) *zone.Record
 // out the keys for which isScanned holds, since it has passed them in the earlier pins.
 func (l *Log) ExtendView(ctx context.Context, served *catalog.Zone, view *View, isScanned func(kv.Key) bool) error {
 	extended := &View{changed: map[kv.Key]*changedStripe{}}
-	if err := l.visitChangesSince(ctx, served, view.start, extended.addChange); err != nil {
+	if err := l.visitChangesSince(ctx, served, view.start, true, extended.addChange); err != nil {
 		return err
 	}
 	if view.start.head.precedesFirstSeal(served, view.start.cursor) && len(extended.changed) > 0 {
@@ -138,9 +138,29 @@ func (l *Log) ExtendView(ctx context.Context, served *catalog.Zone, view *View, 
 	return nil
 }
 
-// visitChangesSince visits the changes after the last seal of before, in the order of each key.
-func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, before *zoneState, visit recordVisitor) error {
-	after, err := l.readZoneState(ctx, served.ID, l.newPoller(backlogTimeout))
+// readStateAfter returns a state whose unpublished events all follow the last seal of before. They repeat events of its head only if allowsRepeats is set.
+func (l *Log) readStateAfter(ctx context.Context, served *catalog.Zone, before *zoneState, allowsRepeats bool) (*zoneState, error) {
+	// Only sealAhead puts events before a seal that a later cursor lacks. The last of them leads to the serial of before.
+	isLastSeal := func(event journal.Event) bool {
+		if before.head.Serial == nil || event.Key != l.makeApexKey(served) {
+			return false
+		}
+		decoded, _ := decodeChange(new(zone.Decoder), &event, served) // visitEvents reports a malformed change.
+		closing := decoded.findSeal()
+		return closing != nil && closing.To == *before.head.Serial
+	}
+	for range maxReadAttempts {
+		after, err := l.readZoneState(ctx, served.ID, l.newPoller(backlogTimeout))
+		if err != nil || !after.mayRepeatEvents() || allowsRepeats && !slices.ContainsFunc(after.unpublished, isLastSeal) {
+			return after, err
+		}
+	}
+	return nil, ErrConcurrentChange
+}
+
+// visitChangesSince visits the changes after the last seal of before, in the order of each key. If allowsRepeats is set, it may then visit some again.
+func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, before *zoneState, allowsRepeats bool, visit recordVisitor) error {
+	after, err := l.readStateAfter(ctx, served, before, allowsRepeats)
 	if err != nil {
 		return err
 	}
@@ -170,6 +190,7 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 	return cmp.Or(visitChanges(batches, served, visit), visitEvents(after.unpublished, served, visit))
 }
 
+// addChange uses only the first change of each record, so a repeated event has no effect.
 func (v *View) addChange(event *journal.Event, record *zone.Record, increment int) {
 	stripe := v.changed[event.Key]
 	if stripe == nil {

@@ -24,7 +24,7 @@ func (l *Log) VisitWrites(ctx context.Context, served *catalog.Zone, start, end 
 	return h.visitWrites(ctx, start, end.Batch, visit)
 }
 
-// VisitLatestWrites visits the writes from *start on, and advances *start. It waits for no serial, and the next call may repeat some writes.
+// VisitLatestWrites visits the writes from *start on, and advances *start. It waits for no serial, and this or the next call may repeat some writes.
 // It returns, by shard ID minus 1, the position in each journal from which events may not have been visited, or nil if there are no journals yet.
 func (l *Log) VisitLatestWrites(ctx context.Context, served *catalog.Zone, start *Position, visit WriteVisitor) (journalEnds []uint64, _ error) {
 	state, err := l.readZoneState(ctx, served.ID, l.newPoller(backlogTimeout))
