@@ -11,5 +11,5 @@
 **Cost.** While a round waits, no zone gets a serial, and full transfers fail as with an unavailable shard. A round that has waited for 30 s is still dropped, and the log says so.
 
 **Tests.** `TestShortShortageKeepsTheWholeHistory`, `TestLargeRoundIsStoredWhileGrowthIsRefused`, `TestLargeRoundWaitsWhileEveryUpdateIsRefused` and `TestRefusedPartsWaitForSpace`.
-They replace `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestRoundBeyondTheMinimalHistoryIsDroppedOnFullDisks`, which required the loss. `TestHistoryWithoutSpaceForcesAFullTransfer` now covers the timeout.
+They replace `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestRoundBeyondTheMinimalHistoryIsDroppedOnFullDisks`, which required the loss. `TestHistoryWithoutSpaceForcesAFullTransfer` now covers the timeout, and `TestKnownBugK23LongShortageDropsALargeRoundFromTheHistory` shows the remaining loss.
 On real processes, three disks reached the third level three times under 60 updates of 5 kB a second. The history of f74660f3 fell from 130 to 51 changes and had a gap. It now grew from 84 to 925, without one.
