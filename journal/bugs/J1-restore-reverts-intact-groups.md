@@ -41,7 +41,7 @@ A commit that is refused after its preparations releases its locks before the re
 A split record stays as long as its zone ID, so the evidence cannot become outdated. Earlier releases read the value as zero.
 
 **Cost.** A commit has one more log entry in each further shard that it changes: 7 writes in place of 6 for two shards. The number of rounds is unchanged, but the second waits for the slowest of those shards.
-If one loses its quorum between the rounds, the client gets an unknown outcome for a committed update, where it got success. The effect on throughput is not measured.
+If one loses its quorum between the rounds, the client gets an unknown outcome for a committed update, where it got success. The budgets of `TestCostOfRegistryUpdates` rose by that one write. The peak rate is not measured, and [the registry workload](../cost-of-format-5.md) shows no change.
 A split point keeps a value of 2 bytes in each shard that has had a child, until the next import.
 
 **Limits.** Between a commit and its preparations, a lookup can see the new value, and a resent copy can get the receipt. If the front end crashes then, and the home shard loses three disks before the sweep, the repair takes the old values.

@@ -526,6 +526,8 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N704: a cell answered a query for the SOA record with an expired signature](N704-soa-query-with-expired-signature.md)
 - [N705: a snapshot could span a revocation that no grant had announced](N705-grant-hides-a-revocation.md)
 - [N706: a gateway or core server that starts during an outage serves a secondary zone past its EXPIRE time](N706-expire-counts-from-the-start.md)
+- [N720: a longer round trip to the core stopped the API of a cell](N720-longer-round-trip-stops-cell-api.md)
+- [N721: a permitted body could not cross a slow link from a cell](N721-large-body-on-a-slow-link.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)

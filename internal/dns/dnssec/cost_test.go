@@ -39,12 +39,12 @@ func TestCostOfRegistryUpdates(t *testing.T) {
 	}{
 		{"add new%d 60 NS first.test.", 0, 1, 1},
 		{"add new%d 60 NS second.test.", 0, 1, 1},
-		{"add new%d 60 DS " + ds, 1.4, 6.6, 3.4},
-		{"delete new%d DS", 1.4, 6.6, 3.4},
+		{"add new%d 60 DS " + ds, 1.4, 7.6, 3.4},
+		{"delete new%d DS", 1.4, 7.6, 3.4},
 		{"delete new%d NS", 0, 1, 1},
-		{"add secure%[1]d 60 NS first.test.\nadd secure%[1]d 60 DS " + ds, 1.4, 6.6, 3.4},
+		{"add secure%[1]d 60 NS first.test.\nadd secure%[1]d 60 DS " + ds, 1.4, 7.6, 3.4},
 		// The first write is the leader's refusal.
-		{"delete secure%d", 1.4, 7.6, 4.4},
+		{"delete secure%d", 1.4, 8.6, 4.4},
 	} {
 		for index := range nameCount {
 			process.Update(origin, strings.Split(fmt.Sprintf(kind.command, index), "\n")...)
