@@ -17,4 +17,4 @@ end that: unless all participants were prepared, every lock gets its old value.
 
 **Cost.** That of J1.
 
-**Test.** `TestRepairGivesAllLocksOfAnUpdateTheSameResult`, for the fixed part.
+**Test.** `TestRepairGivesAllLocksOfAnUpdateTheSameResult`, for the fixed part. `TestKnownBugK1RepairDividesAnAcknowledgedUpdate` shows the rest, and is expected to fail.

@@ -6,3 +6,5 @@
 
 **Result.** The behavior stays. By RFC 1996, section 3.10, a secondary ignores NOTIFY from a host that is not one of its primaries, and otherwise asks its primaries for the serial. The manual now says
 that the lists are restored, and how to keep a test cluster from using them. An option for that would be a feature.
+
+**Test.** `TestKnownBugN641RestoreIntoAnotherClusterNotifiesTheSecondaries` in `test/cli` is expected to fail.
