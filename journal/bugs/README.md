@@ -89,7 +89,9 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [J32: a step in latency sheds lookups, and a few failed in a healthy or rebuilding fleet](J32-rare-failures-in-healthy-fleet.md)
 - [J33: the serial wrapped to 0, and a signature validity below the TTL passed silently](J33-serial-zero-and-short-validity.md)
 - [K1: a repair after three lost disks can leave an update of several names applied in part (partly fixed)](K1-repair-divides-an-update.md)
+- [K2: a revoked group returns old data if three of its clocks lose time (open)](K2-three-wrong-clocks.md)
 - [K6: an unsigned zone kept a ZONEMD record that had become outdated at format 2](K6-outdated-digest-of-an-unsigned-zone.md)
+- [K7: `zone changes` omits an update that changes only the serial (open)](K7-changes-omit-a-serial.md)
 - [K14: a gateway held the TSIG keys for the primaries of secondary zones](K14-gateway-holds-the-key-of-a-primary.md)
 - [K17: revoking a certificate or a token does not end its rules](K17-rules-outlast-a-revocation.md)
 - [K23: the third level of pressure, or a large round, dropped acknowledged changes from the history](K23-pressure-drops-acknowledged-history.md)
@@ -468,6 +470,9 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N605: one cell that is short of memory refuses new names for everybody](N605-cell-without-memory-refuses-names.md)
 - [N606: in a nearly full cell, one restart takes the other servers over their memory limit](N606-fill-exhausts-memory-of-sources.md)
 - [N607: after `shard recover`, a restarted cell server never filled an idle shard](N607-restarted-cell-never-fills-a-recovered-shard.md)
+- [N608: a revoked group freezes the set of existing names (open)](N608-revoked-group-freezes-the-names.md)
+- [N609: after a cut, a flooded cell server drops new names for minutes (open)](N609-gap-in-the-set-of-names.md)
+- [N610: a drained cell passes its flood on to the core without a limit (open)](N610-drained-cell-floods-the-core.md)
 - [N611: a killed `zone import --replace` sends every lookup of the zone to the core for 21 s](N611-crashed-replacement-stays-pending.md)
 - [N612: beside transactions, a cell at 100 ms misses the p99 of 200 ms](N612-locked-name-takes-two-round-trips.md)
 - [N613: after `shard recover`, a cell that was only cut off gave old values](N613-recovery-beside-a-cut-off-cell.md)
@@ -499,9 +504,16 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N639: `status` and the alerts mislead](N639-misleading-status.md)
 - [N640: the ICANN ratio exceeded 1, and omitted unanswered queries](N640-icann-ratio.md)
 - [N641: a restore into a test cluster notifies the production secondaries](N641-test-cluster-notifies-secondaries.md)
+- [N642: queries for large names take a cell to twice its documented memory (open)](N642-large-names-exceed-the-sizing.md)
 - [N643: a signature that moves to another page is renewed one scan late](N643-moved-signature-renewed-late.md)
 - [N644: Escape does not close a confirmation of the dashboard](N644-dashboard-ignores-escape.md)
+- [N645: a small flood ends the lookups of a group that is read in the core (open)](N645-flood-at-a-revoked-group.md)
+- [N646: a rule that blocks a flood turns off the filters for it (open)](N646-rule-turns-off-the-filters.md)
+- [N647: the kernel filter passes a flood of random labels below an existing name (open)](N647-random-labels-pass-the-kernel-filter.md)
+- [N648: a cell forwards forged updates to the core without a rate limit (open)](N648-forged-updates-reach-the-core.md)
+- [N649: the socket filter never applies to a flood of unknown names (open)](N649-socket-filter-passes-unknown-names.md)
 - [N650: with the kernel filter, `top` named quiet networks as the busiest](N650-top-names-quiet-networks.md)
+- [N651: a flood at one group costs the other resolvers that group's answers (open)](N651-flood-at-one-group.md)
 - [N660: a server that restarted without the metadata group failed every update of a signed zone](N660-signing-time-after-a-restart.md)
 - [N661: a crash left locks that no sweep released, and cells failed those names without the core](N661-locks-without-a-record.md)
 - [N662: after a crash during an update of the apex, an outage of one group failed the whole zone](N662-abandoned-lock-in-mirrors.md)
@@ -518,6 +530,7 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N681: `restore` lowered the serial of a zone that was deleted before or after the loss of three disks](N681-restore-lowers-the-serial-of-a-deleted-zone.md)
 - [N682: `restore` failed zones or ended their colocation in a cluster with over 16 colocated zones](N682-restore-exceeds-the-colocation-limit.md)
 - [N685: a repeated `restore --replace` reverted the intact shards](N685-repeated-restore-reverts-intact-shards.md)
+- [N686: key commands fail for 2 minutes after a killed rebuild (open)](N686-killed-rebuild-blocks-key-commands.md)
 - [N690: a refused `node remove --stopped` left its servers recorded as stopped witnesses](N690-refused-removal-keeps-statement.md)
 - [N700: the loss of one group of the core ended the stale answers of the only cell](N700-partial-core-outage-ends-stale-answers.md)
 - [N701: an interrupted return emptied the tables of the only cell](N701-interrupted-return-empties-only-cell.md)
@@ -526,6 +539,9 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N704: a cell answered a query for the SOA record with an expired signature](N704-soa-query-with-expired-signature.md)
 - [N705: a snapshot could span a revocation that no grant had announced](N705-grant-hides-a-revocation.md)
 - [N706: a gateway or core server that starts during an outage serves a secondary zone past its EXPIRE time](N706-expire-counts-from-the-start.md)
+- [N713: the zone's own serials made a distant diff refuse the apex](N713-serials-block-a-change-of-the-apex.md)
+- [N714: a distant undo or diff failed with "the changelog advanced while it was read"](N714-distant-reader-is-overtaken.md)
+- [N715: a trim removed the latest serial, and the diff and the feed then refused the present one](N715-trim-removes-the-latest-serial.md)
 - [N720: a longer round trip to the core stopped the API of a cell](N720-longer-round-trip-stops-cell-api.md)
 - [N721: a permitted body could not cross a slow link from a cell](N721-large-body-on-a-slow-link.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
