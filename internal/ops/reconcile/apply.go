@@ -94,8 +94,7 @@ type run struct {
 // Apply passes each change to report, in the order of their names, once it has its outcome. If updater is nil, it only plans them.
 // After ErrIncomplete, a new Plan with the same Since holds what is left.
 func (p *Plan) Apply(ctx context.Context, updater *Updater, report func(*Change) error) (Summary, error) {
-	r := &run{Plan: p, updater: updater, report: report, nextWrites: p.snapshotStart}
-	r.tracker = writeTracker{hasher: &p.hasher, open: map[string]*group{}, later: map[uint64]writeFlags{}}
+	r := &run{Plan: p, updater: updater, report: report, tracker: p.newWriteTracker(), nextWrites: p.snapshotStart}
 	err := r.applyAll(ctx)
 	if err == nil && r.summary.RefusedCount > 0 {
 		err = fmt.Errorf("zone %s has refused %d of the changes: %w", p.served.Name, r.summary.RefusedCount, catalog.ErrInvalid)

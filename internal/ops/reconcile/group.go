@@ -23,7 +23,7 @@ type group struct {
 	request update.Request
 	// mayBeApplied says that an update of the group has succeeded, or has had an unknown outcome.
 	mayBeApplied bool
-	// writes holds those at and below the root that have followed the start of the snapshot.
+	// writes holds those at and below the root that have followed Plan.Since.
 	writes writeFlags
 	// failure is that of its last update.
 	failure error

@@ -58,6 +58,8 @@ type Plan struct {
 	// sinceStart follows Since in the history. snapshotStart precedes every write that the snapshot lacks.
 	sinceStart    *changelog.Position
 	snapshotStart changelog.Position
+	// writes is the writeTracker.later of every run. It starts with the writes between sinceStart and snapshotStart.
+	writes map[uint64]writeFlags
 	// groups has the nameDifferences of each group under one key.
 	groups *zonefile.Sorter
 	// differenceCount counts those names. deletedCount is the number of records by which their RRsets shrink, and servedCount that of all.
@@ -66,7 +68,7 @@ type Plan struct {
 
 // MakePlan compares the input with the zone, and changes nothing. The caller closes the result.
 func MakePlan(ctx context.Context, zones *zoneio.Cluster, source zoneio.Source, options Options) (*Plan, error) {
-	p := &Plan{zones: zones}
+	p := &Plan{zones: zones, writes: map[uint64]writeFlags{}}
 	inspection, err := zones.Inspect(ctx, source, options.Options, func(served *catalog.Zone) error {
 		if p.served, p.hasher = served, newHasher(served); options.Since == nil {
 			return nil
@@ -113,8 +115,9 @@ func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, optio
 			return err
 		}
 	}
+	tracker := p.newWriteTracker()
 	err = p.zones.GetLog().VisitWrites(ctx, p.served, *p.sinceStart, p.snapshotStart, func(written []zone.Record) error {
-		return names.add(ctx, sideChanged, written)
+		return errors.Join(tracker.addWrites(written), names.add(ctx, sideChanged, written))
 	})
 	if err != nil {
 		return p.describeHistoryError(err)

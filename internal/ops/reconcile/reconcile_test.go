@@ -286,6 +286,7 @@ func TestUpdatesThatLeaveNoDifferenceAreKept(t *testing.T) {
 	}{
 		"creation and deletion":        {"", delegation, "", [][]string{{"add shop 300 NS ns.shop"}, {"delete shop NS"}}},
 		"deletion of the delegation":   {delegation, delegation + "ns.shop A 192.0.2.1\n", "", [][]string{{"delete shop NS"}}},
+		"registration without glue":    {delegation, delegation + "ns.shop A 192.0.2.1\n", delegation, [][]string{{"delete shop NS"}, {"add shop 300 NS ns.shop"}}},
 		"same delegation":              {delegation, "", delegation, [][]string{{"delete shop NS", "add shop 300 NS ns.shop"}}},
 		"same address":                 {address, "", address, [][]string{{"add shop 300 A 192.0.2.1"}}},
 		"deletion of an absent name":   {"", address, "", [][]string{{"delete shop"}}},

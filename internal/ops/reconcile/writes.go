@@ -16,7 +16,7 @@ const (
 	writtenBelow
 )
 
-// writeTracker passes the writes that follow the start of the snapshot to the groups that they concern. It drops those of the groups
+// writeTracker passes the writes that follow Plan.Since to the groups that they concern. It drops those of the groups
 // that have their outcome, and so its size does not grow with the run's own updates.
 type writeTracker struct {
 	hasher *hasher
@@ -25,6 +25,10 @@ type writeTracker struct {
 	// lastKey is the highest makeSortKey of a root that was opened. later holds the writes at and below the names after it, by their hash.
 	lastKey []byte
 	later   map[uint64]writeFlags
+}
+
+func (p *Plan) newWriteTracker() writeTracker {
+	return writeTracker{hasher: &p.hasher, open: map[string]*group{}, later: p.writes}
 }
 
 func (t *writeTracker) hashName(name []byte) uint64 { return maphash.Bytes(t.hasher.seed, name) }
