@@ -14,12 +14,13 @@ that followed the diff's snapshot ([N580](bugs/N580-diff-undoes-a-deletion.md)).
 | A *note* in the journal | Chosen. |
 
 A note lists the RRsets that an update has named and left as they were. It is an ordinary change whose old and new value are equal, so earlier releases store and skip it,
-and a leader can write it at any storage format. The front end, which evaluates signed updates, needs a new mutation and so format 5.
+and a leader can write it outside a transaction at any storage format. The front end, which evaluates signed updates, needs a new mutation and so format 5.
 
 Notes belong to the next delta. Without any change that delta would grow until a trim cut it, so they stay in the head up to 6 KiB and then get a serial.
 The first rule counted the whole tail. It gave a split with one note a serial, which `TestSOAPrerequisiteHoldsBesideASplit` showed.
 
-A note is written when the leader evaluates the stripe, so a transaction that later aborts can leave one. That can keep a name needlessly, and the command lists it.
+At first a leader wrote the note when it evaluated the stripe, so an aborted transaction left one, and a retransmission could disable an undo ([N711](bugs/N711-aborted-update-disables-an-undo.md)).
+Now the lock holds the note until the commit, which needs format 5. The deletion of a whole name always gets a note ([N710](bugs/N710-undo-reverts-a-deletion-of-a-name.md)).
 
 ## The time between the read of the history and the write
 

@@ -238,6 +238,8 @@ type Evaluation struct {
 	IsBlocked bool
 	// CancelsWrite discards the changes of every item of the write, and stores no receipt.
 	CancelsWrite bool
+	// Note, unless nil, is journaled by package transaction once the accepted mutation takes effect. The shard ignores it.
+	Note []byte
 }
 
 // Evaluator applies operation to a key's current value (nil and version 0 if there is none).

@@ -63,7 +63,7 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key,
 		}
 		// A change outside a transaction is a unit of its own, which settles the matter unless it may change the serial.
 		effect.hasPlainChanges = effect.hasPlainChanges || digest != 0 && event.Transaction == (kv.RequestID{}) && event.Key != apexKey
-		isNote := digest == 0 && growth == 0 && event.Transaction == (kv.RequestID{}) && event.Author == 0 && !served.IsSecondary()
+		isNote := digest == 0 && growth == 0 && event.Author == 0 && !served.IsSecondary()
 		effect.hasNotes, effect.hasOtherEvents = effect.hasNotes || isNote, effect.hasOtherEvents || !isNote
 		h.OpenDigest, h.Growth = h.OpenDigest+digest, h.Growth+growth
 		h.PeakGrowth = max(h.PeakGrowth, h.Growth)

@@ -42,7 +42,7 @@ func IsUnwritten(entry kv.Entry, position uint64) bool {
 	return isUnwritten
 }
 
-// RecordNote journals a result of zone.MakeNote for the evaluated key. It is a unit of its own, even if a transaction causes it and later aborts.
-func RecordNote(entry kv.Entry, note []byte) {
-	appendEvent(entry, &Event{Kind: Change, Key: entry.GetKey(), Old: note, New: note})
+// RecordNote journals a result of zone.MakeNote for the evaluated key. transaction is zero outside a transaction.
+func RecordNote(entry kv.Entry, note []byte, transaction kv.RequestID) {
+	appendEvent(entry, &Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction, Old: note, New: note})
 }

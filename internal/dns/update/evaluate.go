@@ -41,7 +41,7 @@ const (
 
 var evaluator = transaction.Evaluator{
 	MaxValueSize: zone.MaxStripeSize + mirror.HeaderSize, Mutate: evaluateMutation, ReleaseReservation: releaseReservation,
-	RecordChange: recordChange, RecordCommit: journal.RecordCommit, IsDerived: isDerived,
+	RecordChange: recordChange, RecordNote: journal.RecordNote, RecordCommit: journal.RecordCommit, IsDerived: isDerived,
 }
 
 // isDerived reports whether a change affects only copies of records.

@@ -40,12 +40,12 @@ func evaluateCounted(entry kv.Entry, value []byte, version kv.Index, mutation []
 	}
 	evaluation, note := zone.EvaluateWithNote(value, version, mutation[countedHeaderSize:])
 	if !evaluation.Changed {
-		return recordNote(entry, evaluation, note)
+		return attachNote(evaluation, note)
 	}
 	if delta := childcount.GetDelta(value, evaluation.Value, mutation[1] != 0, false); delta != 0 && !changeCounter(entry, key, delta, owner) {
 		return zone.RejectForCounters()
 	}
-	return recordNote(entry, evaluation, note)
+	return attachNote(evaluation, note)
 }
 
 // changeCounter adds delta to the counter at key, or reserves it for owner. It changes nothing, and returns false,

@@ -72,16 +72,16 @@ func evaluateNoted(entry kv.Entry, value []byte, version kv.Index, data []byte, 
 	reader := wire.MakeReader(data)
 	note := reader.ReadField()
 	mutation := reader.GetRest()
-	if reader.IsInvalid() || !zone.IsStripe(note) || len(note) > zone.MaxStripeSize || len(mutation) == 0 || mutation[0] != operationSwap {
+	if reader.IsInvalid() || !zone.IsStripe(note) || len(note) > zone.MaxNoteSize || len(mutation) == 0 || mutation[0] != operationSwap {
 		return transaction.NewMalformed()
 	}
-	return recordNote(entry, evaluateMutation(entry, value, version, mutation, owner), note)
+	return attachNote(evaluateMutation(entry, value, version, mutation, owner), note)
 }
 
-// recordNote journals note, unless it is nil or evaluation is a rejection. It returns evaluation.
-func recordNote(entry kv.Entry, evaluation kv.Evaluation, note []byte) kv.Evaluation {
-	if note != nil && len(evaluation.Output) == 0 {
-		journal.RecordNote(entry, note)
+// attachNote returns evaluation with note, unless it is a rejection.
+func attachNote(evaluation kv.Evaluation, note []byte) kv.Evaluation {
+	if len(evaluation.Output) == 0 {
+		evaluation.Note = note
 	}
 	return evaluation
 }

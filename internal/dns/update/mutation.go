@@ -114,7 +114,7 @@ func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation [
 		return evaluateAtMirror(value, data)
 	case kind == transaction.OperationApply:
 		evaluation, note := zone.EvaluateWithNote(value, version, data)
-		return recordNote(entry, evaluation, note)
+		return attachNote(evaluation, note)
 	case kind == operationIfUnwritten:
 		return evaluateIfUnwritten(entry, value, version, mutation, owner)
 	case kind == operationNoted:

@@ -15,11 +15,12 @@ import (
 
 const (
 	typeUnchanged = dns.TypeReserved
-	// maxNoteSize keeps a note and its stripe within one write. A larger note is replaced by one for all RRsets at the name of the stripe.
-	maxNoteSize = 64 << 10
+	// MaxNoteSize keeps a note and two values of its stripe within one lock. A larger note is replaced by one for all RRsets at the name of the stripe.
+	MaxNoteSize = 60 << 10
 )
 
 // MakeNote returns the note for the operations that have led from oldValue to newValue, or nil if they have changed every RRset that they name.
+// The deletion of a name always gets the type ANY, because it also writes the RRsets that the name does not have.
 func MakeNote(oldValue, newValue []byte, operations []Operation) []byte {
 	var e editor
 	var changes []Change
@@ -49,7 +50,7 @@ func (e *editor) makeNote(changes []Change, oldRecords []Record) []byte {
 	slices.SortFunc(written, compare)
 	note, before := Stripe{Name: e.stripe}, editor{Stripe: Stripe{Records: oldRecords}}
 	for _, rrset := range slices.CompactFunc(written, func(a, b Record) bool { return compare(a, b) == 0 }) {
-		if slices.EqualFunc(before.listRRset(rrset.Name, rrset.Type), e.listRRset(rrset.Name, rrset.Type), func(a, b Record) bool {
+		if rrset.Type == dns.TypeANY || slices.EqualFunc(before.listRRset(rrset.Name, rrset.Type), e.listRRset(rrset.Name, rrset.Type), func(a, b Record) bool {
 			return a.Type == b.Type && a.TTL == b.TTL && bytes.Equal(a.Data, b.Data)
 		}) {
 			note.Records = append(note.Records, makeNoteRecord(rrset.Name, rrset.Type))
@@ -59,7 +60,7 @@ func (e *editor) makeNote(changes []Change, oldRecords []Record) []byte {
 		return nil
 	}
 	value, err := note.AppendValue(nil, e.apex)
-	if err != nil || len(value) > maxNoteSize {
+	if err != nil || len(value) > MaxNoteSize {
 		note.Records = []Record{makeNoteRecord(e.stripe, dns.TypeANY)}
 		value, _ = note.AppendValue(nil, e.apex) // One record fits.
 	}
@@ -70,13 +71,9 @@ func makeNoteRecord(name []byte, recordType uint16) Record {
 	return Record{Name: name, Type: typeUnchanged, Data: binary.BigEndian.AppendUint16(nil, recordType)}
 }
 
-// listRRset returns all records of name for the type ANY.
 func (e *editor) listRRset(name []byte, recordType uint16) []Record {
 	start, end := e.findNode(name)
 	node := e.Records[start:end]
-	if recordType == dns.TypeANY {
-		return node
-	}
 	start, end = findType(node, recordType)
 	return node[start:end]
 }

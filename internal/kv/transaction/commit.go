@@ -159,6 +159,8 @@ type attempt struct {
 	parts []*part
 	// results holds the result of the lock of each key.
 	results []kv.ItemResult
+	// noteCount is the number of locks that hold a note.
+	noteCount uint64
 }
 
 // part is a participant with the positions of its keys in the ChangeSet.
@@ -354,6 +356,17 @@ func (a *attempt) writeLocks(ctx context.Context, parts []*part) (map[int][]Owne
 	return blockers, nil
 }
 
+func (a *attempt) getLockMode(index int) lockMode {
+	switch {
+	case !a.changes.IsExclusive[index]:
+		return lockShared
+	case a.topology.GetFormat() < kv.Format5:
+		return lockExclusive
+	default:
+		return lockExclusiveWithNote
+	}
+}
+
 // makeLockWrite releases each decided blocker in the same log entry that takes its key.
 func (a *attempt) makeLockWrite(current *part) kv.Write {
 	items := make([]kv.Item, 0, 1+len(current.unlocked))
@@ -365,7 +378,7 @@ func (a *attempt) makeLockWrite(current *part) kv.Write {
 	hasReleases := false
 	for _, index := range current.unlocked {
 		key := a.changes.Keys[index]
-		items = append(items, kv.Item{Key: key, Value: encodeAcquire(&a.owner, a.changes.IsExclusive[index], a.changes.encodeMutation(index), a.releases[key])})
+		items = append(items, kv.Item{Key: key, Value: encodeAcquire(&a.owner, a.getLockMode(index), a.changes.encodeMutation(index), a.releases[key])})
 		hasReleases = hasReleases || len(a.releases[key]) > 0
 	}
 	write := a.makeBatch(kv.AnyCatalog, items)
@@ -389,6 +402,10 @@ func (a *attempt) recordLocks(ctx context.Context, current *part, result *kv.Wri
 	}
 	var blocked, intentIndexes []int
 	for _, item := range result.Items[1:] {
+		if len(item.Output) > 0 && item.Output[0] == outputNoted {
+			item.Output = item.Output[1:]
+			a.noteCount++
+		}
 		index := current.unlocked[0]
 		current.unlocked, a.results[index] = current.unlocked[1:], item
 		delete(a.releases, a.changes.Keys[index])
@@ -488,9 +505,9 @@ func isChange(result kv.ItemResult) bool {
 	return len(result.Output) == 0 || isOutput(result.Output, outputDeleted) || isOutput(result.Output, outputDerived)
 }
 
-// encodeChangeCount returns the number of locks whose release after a commit calls Evaluator.RecordChange.
+// encodeChangeCount returns the number of calls of Evaluator.RecordChange and RecordNote that the releases after a commit make.
 func (a *attempt) encodeChangeCount() []byte {
-	var count uint64
+	count := a.noteCount
 	for _, result := range a.results {
 		if isChange(result) && !isOutput(result.Output, outputDerived) {
 			count++

@@ -34,7 +34,7 @@ const (
 
 // These operations have the form of encodeOwned.
 const (
-	// operationAcquire locks a key. The argument says whether exclusively, and the data is a mutation.
+	// operationAcquire locks a key. The argument is a lockMode, and the data is a mutation.
 	operationAcquire byte = 7 + iota
 	// operationRelease unlocks a key. The argument says whether the transaction is committed.
 	operationRelease
@@ -65,6 +65,8 @@ const (
 	outputMismatch
 	// outputDerived replaces the empty output of a lock for whose change Evaluator.IsDerived holds.
 	outputDerived
+	// outputNoted precedes the output of a lock that holds a note.
+	outputNoted
 )
 
 // ParseOutput returns the rejection of a mutation that was written at version, or nil, and the key's version once it takes effect.
@@ -109,7 +111,9 @@ type Evaluator struct {
 	IsDerived func(oldValue, newValue []byte) bool
 	// RecordChange journals a committed change of the evaluated key. id is zero outside a transaction.
 	RecordChange func(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID, author kv.AuthorID)
-	// RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.
+	// RecordNote journals the kv.Evaluation.Note of a committed mutation of the evaluated key. id is zero outside a transaction.
+	RecordNote func(entry kv.Entry, note []byte, id kv.RequestID)
+	// RecordCommit journals that a transaction is committed, and will call RecordChange and RecordNote changeCount times.
 	RecordCommit func(entry kv.Entry, zone kv.ZoneID, id kv.RequestID, changeCount uint32)
 }
 

@@ -10,6 +10,17 @@ import (
 // maxReportedBlockers is the number of owners that fit an output.
 const maxReportedBlockers = (kv.MaxOutputSize - 1) / lockOwnerSize
 
+// lockMode is the argument of an operationAcquire. The values are part of the wire format.
+type lockMode byte
+
+const (
+	lockShared lockMode = iota
+	// lockExclusive drops the note of the mutation, because earlier releases cannot read a lock that holds one.
+	lockExclusive
+	// lockExclusiveWithNote needs kv.Format5.
+	lockExclusiveWithNote
+)
+
 // encodeOwned returns an operation of the form: kind owner argument data.
 func encodeOwned(kind byte, owner *Owner, argument byte, data []byte) []byte {
 	operation := owner.appendTo(append(make([]byte, 0, 2+lockOwnerSize+len(data)), kind))
@@ -25,9 +36,9 @@ func encodeRelease(owner *Owner, isCommitted bool) []byte {
 func encodeNoOperation() []byte { return encodeRelease(&Owner{}, false) }
 
 // encodeAcquire returns an operationAcquire. Its data is: release_count:u8 (owner is_committed)... mutation.
-func encodeAcquire(owner *Owner, isExclusive bool, mutation []byte, releases []release) []byte {
+func encodeAcquire(owner *Owner, mode lockMode, mutation []byte, releases []release) []byte {
 	operation := owner.appendTo(append(make([]byte, 0, 3+lockOwnerSize+len(mutation)), operationAcquire))
-	operation = append(operation, encodeBool(isExclusive), byte(len(releases)))
+	operation = append(operation, byte(mode), byte(len(releases)))
 	for _, decided := range releases {
 		operation = append(decided.owner.appendTo(operation), encodeBool(decided.isCommitted))
 	}
@@ -64,7 +75,7 @@ func (r *Evaluator) evaluateOwned(entry kv.Entry, value []byte, version kv.Index
 	case err != nil || len(held.oldValue) > r.MaxValueSize:
 		return NewMalformed()
 	case operation[0] == operationAcquire:
-		return r.evaluateAcquire(entry, &held, &owner, argument != 0, data)
+		return r.evaluateAcquire(entry, &held, &owner, lockMode(argument), data)
 	default:
 		return r.evaluateRelease(entry, &held, &owner, argument != 0)
 	}
@@ -72,8 +83,9 @@ func (r *Evaluator) evaluateOwned(entry kv.Entry, value []byte, version kv.Index
 
 // evaluateAcquire takes the lock even if the mutation fails or changes nothing, so that the results of
 // all the mutations of a transaction hold at one instant.
-func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, isExclusive bool, data []byte) kv.Evaluation {
+func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, mode lockMode, data []byte) kv.Evaluation {
 	const releaseSize = lockOwnerSize + 1
+	isExclusive := mode != lockShared
 	if len(data) == 0 || len(data) <= 1+int(data[0])*releaseSize {
 		return NewMalformed()
 	}
@@ -113,11 +125,17 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 	case r.IsDerived(held.oldValue, held.newValue):
 		output = []byte{outputDerived}
 	}
+	if mode == lockExclusiveWithNote && len(evaluation.Note) > 0 {
+		held.note, output = evaluation.Note, append([]byte{outputNoted}, output...)
+	}
 	return kv.Evaluation{Changed: true, Value: held.encode(), Output: output}
 }
 
-// releaseLock is lock.release, and journals a committed change.
+// releaseLock is lock.release, and journals a committed change and note.
 func (r *Evaluator) releaseLock(entry kv.Entry, held *lock, owner *Owner, isCommitted bool) bool {
+	if isCommitted && len(held.note) > 0 && held.owners[0] == *owner {
+		r.RecordNote(entry, held.note, owner.getJournalID())
+	}
 	if isCommitted && held.hasChange() && held.owners[0] == *owner && !r.IsDerived(held.oldValue, held.newValue) {
 		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID(), held.author)
 	}
@@ -144,9 +162,18 @@ func (r *Evaluator) evaluateRelease(entry kv.Entry, held *lock, owner *Owner, is
 // evaluateUnlocked evaluates a mutation outside a transaction.
 func (r *Evaluator) evaluateUnlocked(entry kv.Entry, value []byte, version kv.Index, mutation []byte) kv.Evaluation {
 	author, mutation := splitAuthor(mutation)
-	evaluation := r.Mutate(entry, value, version, mutation, nil)
+	evaluation := r.mutateUnlocked(entry, value, version, mutation)
 	if evaluation.Changed && !r.IsDerived(value, evaluation.Value) {
 		r.RecordChange(entry, value, evaluation.Value, kv.RequestID{}, author)
+	}
+	return evaluation
+}
+
+// mutateUnlocked applies a mutation that takes effect with its log entry, and journals its note.
+func (r *Evaluator) mutateUnlocked(entry kv.Entry, value []byte, version kv.Index, mutation []byte) kv.Evaluation {
+	evaluation := r.Mutate(entry, value, version, mutation, nil)
+	if len(evaluation.Note) > 0 {
+		r.RecordNote(entry, evaluation.Note, kv.RequestID{})
 	}
 	return evaluation
 }

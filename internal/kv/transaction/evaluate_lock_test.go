@@ -41,7 +41,7 @@ func TestVersionsOfALockedKeyRiseAndHaveOneValue(t *testing.T) {
 		if random.IntN(2) == 0 {
 			mutation = EncodeApply([]byte{byte(sequence)})
 		}
-		write(encodeAcquire(&owner, true, mutation, releases))
+		write(encodeAcquire(&owner, lockExclusive, mutation, releases))
 		checkVisible(false)
 		checkVisible(isCommitted)
 		if releases = []release{{owner, isCommitted}}; random.IntN(2) == 0 {

@@ -16,7 +16,7 @@ func FuzzEvaluate(f *testing.F) {
 	owner := &Owner{statusKey: key, sequence: 1}
 	acquire, record := encodeAcquire(
 		owner,
-		true,
+		lockExclusive,
 		apply,
 		nil,
 	), (&participant{owner: *owner, phase: phasePending, keys: []kv.Key{key}}).encode()
@@ -41,7 +41,7 @@ func FuzzEvaluate(f *testing.F) {
 		for _, operation := range [][]byte{
 			apply, resolve, acquire, encodeRelease(owner, true),
 			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
-			encodeAcquire(owner, true, nil, nil), encodeAcquire(owner, false, []byte{OperationReserve, 2}, nil),
+			encodeAcquire(owner, lockExclusive, nil, nil), encodeAcquire(owner, lockShared, []byte{OperationReserve, 2}, nil),
 		} {
 			f.Add(value, operation)
 		}

@@ -76,7 +76,7 @@ func (o *Owner) isAbandoned(now time.Time) bool {
 
 // lock is the stored value of a key that transactions hold or wait for:
 //
-//	TagLock format flags old_version:u64 new_version:u64 owner_count:u16 old_size:u32 [author:u32] owner... waiter... old_value new_value
+//	TagLock format flags old_version:u64 new_version:u64 owner_count:u16 old_size:u32 [author:u32 [note_size:u32 note]] owner... waiter... old_value new_value
 //
 // A plain value is a lock with no owner and no waiter.
 type lock struct {
@@ -93,12 +93,17 @@ type lock struct {
 	newValue   []byte
 	// author is that of newValue.
 	author kv.AuthorID
+	// note is the kv.Evaluation.Note of the exclusive owner's mutation.
+	note []byte
 }
 
 const (
 	lockHeaderSize = 3 + 8 + 8 + 2 + 4
 	// authoredLockFormat replaces recordFormat in a lock that has an author.
 	authoredLockFormat = 2
+	// notedLockFormat replaces both in a lock that has a note. Its author may be 0. It needs kv.Format5.
+	notedLockFormat = 3
+	noteHeaderSize  = 4
 
 	flagExclusive = 1 << 0
 	// The other bits of the flags count the waiters.
@@ -112,7 +117,8 @@ func parseLock(value []byte, version kv.Index) (lock, error) {
 	if !isLock(value) {
 		return lock{oldVersion: version, oldValue: value}, nil
 	}
-	hasAuthor := len(value) >= lockHeaderSize+kv.AuthorIDSize && value[1] == authoredLockFormat
+	hasNote := len(value) >= lockHeaderSize+kv.AuthorIDSize+noteHeaderSize && value[1] == notedLockFormat
+	hasAuthor := hasNote || len(value) >= lockHeaderSize+kv.AuthorIDSize && value[1] == authoredLockFormat
 	if !hasAuthor && (len(value) < lockHeaderSize || value[1] != recordFormat) {
 		return lock{}, ErrCorruptRecord
 	}
@@ -124,6 +130,13 @@ func parseLock(value []byte, version kv.Index) (lock, error) {
 	ownerCount, oldSize, rest := int(binary.BigEndian.Uint16(value[19:])), int(binary.BigEndian.Uint32(value[21:])), value[lockHeaderSize:]
 	if hasAuthor {
 		held.author, rest = kv.AuthorID(binary.BigEndian.Uint32(rest)), rest[kv.AuthorIDSize:]
+	}
+	if hasNote {
+		noteEnd := noteHeaderSize + int(binary.BigEndian.Uint32(rest))
+		if noteEnd > len(rest) || !held.isExclusive {
+			return lock{}, ErrCorruptRecord
+		}
+		held.note, rest = rest[noteHeaderSize:noteEnd], rest[noteEnd:]
 	}
 	ownersSize := ownerCount * lockOwnerSize
 	valuesOffset := ownersSize + int(value[2]>>waiterCountShift)*lockOwnerSize
@@ -142,13 +155,18 @@ func (l *lock) encode() []byte {
 	if len(l.owners)+len(l.waiters) == 0 {
 		return bytes.Clone(l.oldValue)
 	}
-	value := make([]byte, 0, lockHeaderSize+kv.AuthorIDSize+(len(l.owners)+len(l.waiters))*lockOwnerSize+len(l.oldValue)+len(l.newValue))
+	ownersSize := (len(l.owners) + len(l.waiters)) * lockOwnerSize
+	value := make([]byte, 0, lockHeaderSize+kv.AuthorIDSize+noteHeaderSize+len(l.note)+ownersSize+len(l.oldValue)+len(l.newValue))
 	value = append(value, byte(kv.TagLock), recordFormat, flagExclusive*encodeBool(l.isExclusive)|byte(len(l.waiters))<<waiterCountShift)
 	value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, uint64(l.oldVersion)), uint64(l.newVersion))
 	value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(value, uint16(len(l.owners))), uint32(len(l.oldValue)))
-	if l.author != 0 {
+	if l.author != 0 || len(l.note) > 0 {
 		value[1] = authoredLockFormat
 		value = binary.BigEndian.AppendUint32(value, uint32(l.author))
+	}
+	if len(l.note) > 0 {
+		value[1] = notedLockFormat
+		value = append(binary.BigEndian.AppendUint32(value, uint32(len(l.note))), l.note...)
 	}
 	for index := range l.owners {
 		value = l.owners[index].appendTo(value)
@@ -224,6 +242,6 @@ func (l *lock) release(owner *Owner, isCommitted bool, releaseReservation func([
 	}
 	l.oldValue, l.oldVersion = l.getVisible(isCommitted)
 	l.oldValue = releaseReservation(l.oldValue, owner, isCommitted)
-	l.owners, l.isExclusive, l.newValue, l.newVersion, l.author = slices.Delete(l.owners, index, index+1), false, nil, 0, 0
+	l.owners, l.isExclusive, l.newValue, l.newVersion, l.author, l.note = slices.Delete(l.owners, index, index+1), false, nil, 0, 0, nil
 	return true
 }

@@ -83,7 +83,7 @@ func (r *Evaluator) evaluateSingleEntry(entry kv.Entry, value []byte, version kv
 		return kv.Evaluation{Output: []byte{outputLocked}, CancelsWrite: true}
 	}
 	author, mutation := splitAuthor(operation[unlockedHeaderSize:])
-	evaluation := r.Mutate(entry, value, version, mutation, nil)
+	evaluation := r.mutateUnlocked(entry, value, version, mutation)
 	if len(evaluation.Output) > 0 {
 		return kv.Evaluation{Output: evaluation.Output, CancelsWrite: true}
 	}

@@ -36,6 +36,23 @@ func TestNameThatIsRegisteredAgainAfterASplitIsKept(t *testing.T) {
 	require.NotEmpty(t, plan.RRsets[0].KeptBecause, "the plan deletes www.site, which a later serial has registered again")
 }
 
+// The note of a transaction shares its serial, however late the lock is released. Otherwise it would count as a later write.
+func TestNoteOfATransactionIsNoLaterWrite(t *testing.T) {
+	c := changelogtest.NewCluster(t)
+	from := commitSerial(t, c, "add shop 60 NS ns.other.", "add site 60 A 192.0.2.1")
+	commitSerial(t, c, "delete shop NS")
+	result, cleanup := c.Coordinator.Execute(t.Context(), c.NewRequest("delete site", "delete shop NS"))
+	require.NoError(t, result.Err)
+	c.RunRounds(3)
+	require.NoError(t, cleanup(t.Context()))
+	plan, err := undo.MakePlan(t.Context(), c.Cluster, c.Zone, from, commitSerial(t, c))
+	require.NoError(t, err)
+	require.Len(t, plan.RRsets, 2)
+	for _, rrset := range plan.RRsets {
+		require.Empty(t, rrset.KeptBecause)
+	}
+}
+
 type modelKey struct{ name, recordType string }
 
 // zoneModel sends random updates, and tracks their effect without any notion of stripes.
@@ -61,8 +78,31 @@ func (m *zoneModel) setRecord(key modelKey, data string) {
 	if delete(m.records, key); data != "" {
 		m.records[key], commands = data, append(commands, fmt.Sprintf("add %s 60 %s %s", key.name, key.recordType, data))
 	}
-	require.NoError(m.t, m.cluster.Coordinator.Apply(m.t.Context(), m.cluster.NewRequest(commands...)).Err)
-	m.cluster.Coordinator.WaitForCleanups()
+	require.NoError(m.t, m.applyUpdate(commands...))
+}
+
+func (m *zoneModel) applyUpdate(commands ...string) error {
+	defer m.cluster.Coordinator.WaitForCleanups()
+	return m.cluster.Coordinator.Apply(m.t.Context(), m.cluster.NewRequest(commands...)).Err
+}
+
+// deleteName writes every RRset of name, including the absent ones. With otherCommands, it may be a transaction.
+func (m *zoneModel) deleteName(name string, otherCommands ...string) {
+	for _, recordType := range []string{"A", "NS", "TXT"} {
+		delete(m.records, modelKey{name, recordType})
+		m.isChanged[modelKey{name, recordType}] = true
+	}
+	require.NoError(m.t, m.applyUpdate(append(otherCommands, "delete "+name)...))
+}
+
+// isKept reports whether a later update has written key, or the delegation that can be at its name or an ancestor.
+func (m *zoneModel) isKept(key modelKey) bool {
+	for name, hasLabel := key.name, true; hasLabel; _, name, hasLabel = strings.Cut(name, ".") {
+		if m.isChanged[modelKey{name, "NS"}] {
+			return true
+		}
+	}
+	return m.isChanged[key]
 }
 
 // growStripe adds so much data below parent that its stripe is split.
@@ -82,6 +122,13 @@ func (m *zoneModel) commitRandomSerial(stepCount int, splitRate float64) (serial
 		switch {
 		case m.random.Float64() < splitRate:
 			m.growStripe(parent)
+		case m.random.IntN(6) == 0:
+			// The prerequisite fails in another stripe than that of key, so the transaction aborts.
+			require.Error(m.t, m.applyUpdate("yxrrset absent A", "delete "+key.name, "delete "+key.name+" "+key.recordType))
+		case m.random.IntN(5) == 0:
+			// The deletion of the name has an effect even if key is absent.
+			m.setRecord(modelKey{key.name, "TXT"}, `"text"`)
+			m.deleteName(key.name, []string{"delete absent A"}[:m.random.IntN(2)]...)
 		case m.random.IntN(3) == 0:
 			m.setRecord(key, "")
 			deferred = append(deferred, func() { m.setRecord(key, previous) })
@@ -129,7 +176,7 @@ func TestUndoMatchesAModelOfUpdatesAndSplits(t *testing.T) {
 			for key := range records {
 				switch {
 				case before[key] == after[key]:
-				case m.isChanged[key] || m.isChanged[modelKey{strings.TrimPrefix(key.name, "ns."), "NS"}]:
+				case m.isKept(key):
 					keptCount++
 				default:
 					expected[key] = before[key]
