@@ -43,11 +43,13 @@ func TestNoteOfATransactionIsNoLaterWrite(t *testing.T) {
 	commitSerial(t, c, "delete shop NS")
 	result, cleanup := c.Coordinator.Execute(t.Context(), c.NewRequest("delete site", "delete shop NS"))
 	require.NoError(t, result.Err)
+	// This update releases the lock of the change, but not that of the note.
+	require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add site 60 TXT text")).Err)
 	c.RunRounds(3)
 	require.NoError(t, cleanup(t.Context()))
 	plan, err := undo.MakePlan(t.Context(), c.Cluster, c.Zone, from, commitSerial(t, c))
 	require.NoError(t, err)
-	require.Len(t, plan.RRsets, 2)
+	require.Len(t, plan.RRsets, 3)
 	for _, rrset := range plan.RRsets {
 		require.Empty(t, rrset.KeptBecause)
 	}
