@@ -539,6 +539,9 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N704: a cell answered a query for the SOA record with an expired signature](N704-soa-query-with-expired-signature.md)
 - [N705: a snapshot could span a revocation that no grant had announced](N705-grant-hides-a-revocation.md)
 - [N706: a gateway or core server that starts during an outage serves a secondary zone past its EXPIRE time](N706-expire-counts-from-the-start.md)
+- [N710: `zone undo` restored records of a name that a later update had deleted](N710-undo-reverts-a-deletion-of-a-name.md)
+- [N711: a copy of the mistaken update, or a refused update, disabled `zone undo`](N711-aborted-update-disables-an-undo.md)
+- [N712: `--diff --since` gave a domain that was registered again its former owner's glue](N712-diff-changes-a-written-registration.md)
 - [N713: the zone's own serials made a distant diff refuse the apex](N713-serials-block-a-change-of-the-apex.md)
 - [N714: a distant undo or diff failed with "the changelog advanced while it was read"](N714-distant-reader-is-overtaken.md)
 - [N715: a trim removed the latest serial, and the diff and the feed then refused the present one](N715-trim-removes-the-latest-serial.md)
