@@ -20,9 +20,8 @@ every name, and refusing each such record would stop its main use, which is the 
 
 The version of the apex cannot replace the token: a lock that passes directly to a waiter keeps its version. Reading the apex for each update was rejected, because every zone with a wildcard would pay.
 
-**Undo.** `zone undo` could bring back a DNAME record above a later name, or the reverse. Its updates now get the same check, and it reports a refused RRset as kept. It tries those once more
-at the end, because the conflicting record may be among the reverted ones. It therefore no longer restores such records that an import had stored, until the conflicting record is deleted.
-`TestUndoCreatesNothingThatKnotRejects` shows it.
+**Undo.** `zone undo` can bring back a DNAME record above a later name, or the reverse. Giving its updates the same check failed, and was reverted: it caused [N740](N740-undo-refuses-many-types.md)
+and [N741](N741-undo-exposes-hidden-names.md), which are worse. The check would have to refuse only a conflict with a later update. `TestKnownBugN74UndoCreatesWhatKnotRejects` is expected to fail.
 
 **Open.** An import and a primary can still store such records. A secondary zone must equal its primary, and RFC 5936 requires that a transfer keeps the names below a DNAME record.
 Refusing an import would also refuse the export and the backup of such a zone. A rebuild only copies what the zone has, so it needs no check.

@@ -547,6 +547,8 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N715: a trim removed the latest serial, and the diff and the feed then refused the present one](N715-trim-removes-the-latest-serial.md)
 - [N720: a longer round trip to the core stopped the API of a cell](N720-longer-round-trip-stops-cell-api.md)
 - [N721: a permitted body could not cross a slow link from a cell](N721-large-body-on-a-slow-link.md)
+- [N740: an undo restored nothing of a deleted name with over 45 types](N740-undo-refuses-many-types.md)
+- [N741: an undo restored the names that a DNAME record hid, and refused that record](N741-undo-exposes-hidden-names.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)

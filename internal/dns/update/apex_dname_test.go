@@ -75,7 +75,7 @@ func TestImportedApexDNAMEExcludesNewNames(t *testing.T) {
 	f.requireRCodeAsClient(front, dns.RcodeSuccess, setText("1", "new")...)
 }
 
-// requireRCode sends an update without zone.Update.KeepsTransferable.
+// requireRCode sends an update without zone.Update.KeepsTransferable, as `zone undo` does.
 func TestRestoredApexDNAMEExcludesNewNames(t *testing.T) {
 	f := newFixture(t)
 	f.importZoneText(testZone + apexDNAMELine)

@@ -47,18 +47,6 @@ type ApplyFunc func(context.Context, update.Request) update.Result
 // and then requires that the stripes have not been written since.
 func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) error {
 	planned := slices.DeleteFunc(slices.Clone(p.RRsets), func(rrset *RRset) bool { return rrset.KeptBecause != "" })
-	if err := p.applyInChunks(ctx, apply, planned); err != nil {
-		return err
-	}
-	// A name below a DNAME record is refused until that record is reverted, and the reverse.
-	conflicting := slices.DeleteFunc(planned, func(rrset *RRset) bool { return !rrset.isUntransferable })
-	for _, rrset := range conflicting {
-		rrset.KeptBecause = ""
-	}
-	return p.applyInChunks(ctx, apply, conflicting)
-}
-
-func (p *Plan) applyInChunks(ctx context.Context, apply ApplyFunc, planned []*RRset) error {
 	for groups := range slices.Chunk(p.listGroups(planned), groupsPerRound) {
 		var rrsets []*RRset
 		for _, current := range groups {
@@ -159,7 +147,7 @@ func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group
 			errors.Is(result.Err, dnssec.ErrCannotSign), errors.Is(result.Err, catalog.ErrZoneFrozen):
 			// These concern the whole zone, and are no reason to keep an RRset.
 			return result.Err
-		case len(groups) > 1 && !hasReason(result.Err, zone.ReasonVersionDiffers):
+		case len(groups) > 1 && !isVersionConflict(result.Err):
 			// The locks of the failed update have raised the versions, so its parts need another round.
 			for _, current := range groups {
 				current.isOutdated, current.rrsets[0].isIsolated = true, true
@@ -183,9 +171,9 @@ func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group
 	return ctx.Err()
 }
 
-func hasReason(err error, reason zone.Reason) bool {
+func isVersionConflict(err error) bool {
 	refusal, isRefusal := errors.AsType[*update.VerdictError](err)
-	return isRefusal && refusal.Reason == reason
+	return isRefusal && refusal.Reason == zone.ReasonVersionDiffers
 }
 
 // recordRefusal ignores the refusal of an update that an earlier attempt, with an unknown outcome, has applied.
@@ -194,7 +182,6 @@ func (p *Plan) recordRefusal(ctx context.Context, refused *group, result *update
 	for _, rrset := range refused.rrsets {
 		if err == nil && !rrset.isRevertedIn(records[rrsetKey{string(rrset.Name), rrset.Type}]) {
 			rrset.KeptBecause = "the zone has refused the update: " + result.Reason
-			rrset.isUntransferable = hasReason(result.Err, zone.ReasonUntransferable)
 		}
 	}
 	return err
@@ -222,7 +209,7 @@ func (p *Plan) listConditions(groups []*group) (conditions []update.Condition) {
 }
 
 func (p *Plan) buildUpdate(groups []*group) *zone.Update {
-	message := &zone.Update{Zone: p.served.Layout.Apex, IsStrict: true, KeepsTransferable: true}
+	message := &zone.Update{Zone: p.served.Layout.Apex, IsStrict: true}
 	isRequired := map[rrsetKey]bool{}
 	require := func(name []byte, recordType uint16, records []zone.Record) {
 		key := rrsetKey{string(name), recordType}

@@ -49,8 +49,6 @@ type RRset struct {
 	current []zone.Record
 	// isIsolated says that the group which starts with this RRset needs an update of its own.
 	isIsolated bool
-	// isUntransferable says that the zone has refused the RRset with zone.ReasonUntransferable.
-	isUntransferable bool
 	// mayBeApplied says that an update of the RRset had an unknown outcome.
 	mayBeApplied bool
 }
