@@ -262,10 +262,13 @@ func TestRefusedPartsWaitForSpace(t *testing.T) {
 		c.RunRounds(3)
 		serial := readSerial(t, c.Cluster)
 		refuseParts(store, kv.ClassClient, kv.ClassReplacement, kv.ClassSystem)
+		size := measureStoredHistory(c.Cluster)
 		for range 2 {
 			c.ClockOffset += waitDuration
 			_, err := c.Sequencer.RunRound(t.Context())
 			require.ErrorIs(t, err, kv.ErrDiskFull)
+			// The shards with room store their half of the round once, however often it is repeated.
+			require.Less(t, measureStoredHistory(c.Cluster), size+3*busyNameCount*busyTextSize/2)
 		}
 		store.WriteHook = nil
 		c.RunRounds(4)

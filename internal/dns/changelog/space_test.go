@@ -1,6 +1,7 @@
 package changelog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,6 +42,7 @@ const spaceTimeout = 30 * time.Second
 // clusterWithoutSpace has 3 MiB of recent history from firstSerial to serial. Its shards then refuse the sequencer's writes of refusedClasses.
 type clusterWithoutSpace struct {
 	*changelogtest.Cluster
+	view                *kvtest.Store
 	refusedClasses      []kv.WriteClass
 	firstSerial, serial uint32
 	// losses has the calls of Options.OnHistoryLoss.
@@ -49,15 +51,15 @@ type clusterWithoutSpace struct {
 
 func newClusterWithoutSpace(t *testing.T, refusedClasses ...kv.WriteClass) *clusterWithoutSpace {
 	c := &clusterWithoutSpace{Cluster: changelogtest.NewCluster(t)}
-	view := c.Memory.NewView()
-	view.WriteHook = func(write kv.Write) kvtest.Fault {
+	c.view = c.Memory.NewView()
+	c.view.WriteHook = func(write kv.Write) kvtest.Fault {
 		if slices.Contains(c.refusedClasses, write.Class) && write.Key.Zone() == c.Zone.ID.GetChangelogZone() {
 			return kvtest.RefuseForSpace
 		}
 		return kvtest.NoFault
 	}
 	c.OnHistoryLoss = func(_ *catalog.Zone, cause error) { c.losses = append(c.losses, cause) }
-	c.Sequencer = c.NewSequencer(view)
+	c.Sequencer = c.NewSequencer(c.view)
 	c.firstSerial, _ = c.Transfer()
 	for number := 1; measureStoredHistory(c.Cluster) < 3<<20; number++ {
 		c.publishTexts(number)
@@ -136,6 +138,41 @@ func TestRoundBeyondTheEarlierHistoryIsTrimmedAfterItsSeal(t *testing.T) {
 	}
 	c.RunRounds(4)
 	require.InDelta(t, 4<<20, measureStoredHistory(c.Cluster), 1<<19)
+}
+
+// spaceCheckingStore calls measureSpace before each batch of writes.
+type spaceCheckingStore struct {
+	*kvtest.Store
+	measureSpace func()
+}
+
+func (s *spaceCheckingStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	s.measureSpace()
+	return s.Store.Write(ctx, writes...)
+}
+
+// The shards refuse every update once the round has taken 1 MiB. Three write buffers then remain before the room for a compaction.
+func TestLargeRoundLeavesTheRoomForACompaction(t *testing.T) {
+	c := newClusterWithoutSpace(t, kv.ClassClient)
+	refusalSize, peakSize := measureStoredHistory(c.Cluster)+1<<20, 0
+	store := &spaceCheckingStore{Store: c.view, measureSpace: func() {
+		if peakSize = max(peakSize, measureStoredHistory(c.Cluster)); peakSize >= refusalSize {
+			c.refusedClasses = []kv.WriteClass{kv.ClassClient, kv.ClassReplacement}
+		}
+	}}
+	c.Sequencer = c.NewSequencer(store)
+	c.RunRounds(2)
+	for range 3 {
+		c.makeLargeRound()
+	}
+	for range 3 {
+		_, err := c.Sequencer.RunRound(t.Context())
+		store.measureSpace()
+		// Only the batch that crosses refusalSize is stored. It has 1 MiB and the rest of a segment.
+		require.Less(t, peakSize, refusalSize+1<<20+1<<18)
+		require.ErrorIs(t, err, kv.ErrDiskFull)
+		c.ClockOffset += spaceTimeout / 10
+	}
 }
 
 func TestLargeRoundWaitsWhileEveryUpdateIsRefused(t *testing.T) {
