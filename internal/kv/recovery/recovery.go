@@ -33,6 +33,10 @@ var ErrNotNeeded = errors.New("the shard has a quorum of current members")
 // electing a leader, or one may yet find that its disk was restored.
 var ErrUndecided = errors.New("3 or more disks look intact, but the shard does not serve; see `stripedns status`")
 
+// ErrEarlierRelease means that a server ignores RestartRequest.ReceiptFloor and RestartRequest.Cells.
+var ErrEarlierRelease = errors.New("an earlier release, whose recovery neither refuses the copies of DNS updates nor waits for the cells: " +
+	"install this release there, and repeat the command")
+
 // Assessment describes a shard before its recovery.
 type Assessment struct {
 	// Current lists the servers whose disks are intact. The others are empty or older.
@@ -280,6 +284,9 @@ func (g *Group) freezeReplicas(ctx context.Context, id shard.RecoveryID, assessm
 		request := shard.FreezeRequest{Shard: g.Shard, Recovery: id, AssessedID: assessment.raftIDs[slot]}
 		if states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.FreezeAssessed, request); err != nil {
 			return states, g.explainError(target, err)
+		}
+		if g.MaxMessageLifetime != 0 && states[slot].FrozenAt == 0 {
+			return states, fmt.Errorf("shard %d: %s runs %w", g.Shard, target, ErrEarlierRelease)
 		}
 	}
 	return states, nil

@@ -20,6 +20,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
 // reseedTimeout bounds the wait for the recovered shards to elect their leaders.
@@ -142,7 +143,24 @@ func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, gone []kv.
 			formatShard(shard.Shard), assessment.Current, shard.Nodes, assessment.Applied, assessment.FullCopyCount, assessment.RecordCount)
 		plan.groups = append(plan.groups, group)
 	}
-	return plan, nil
+	return plan, checkReleases(status, plan)
+}
+
+// checkReleases fails if plan has a data shard, and one of its servers would ignore the receipt floor and the retired generations.
+func checkReleases(status *clusterstatus.Status, plan RecoveryPlan) error {
+	var outdated []kv.ServerID
+	for _, server := range status.Servers {
+		isTarget := func(group *recovery.Group) bool {
+			return slices.ContainsFunc(group.Targets[:], func(target transport.Target) bool { return target.ID == server.ID })
+		}
+		if server.State != clusterstatus.ServerUnreachable && server.LatestFormat < kv.Format5 && slices.ContainsFunc(plan.groups, isTarget) {
+			outdated = append(outdated, server.ID)
+		}
+	}
+	if len(outdated) == 0 || len(plan.listDataShards()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: servers %v run %w", outdated, recovery.ErrEarlierRelease)
 }
 
 // chooseSubstitutes returns, for each of gone, a running server of its failure domain: its replacement, or else the newest.
@@ -203,11 +221,6 @@ func (s *Session) findRecoveryGroup(
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
 	hasDamage, getStatus := false, cacheStatus(s.GetStatus)
 	needsRenewal := len(s.ListCellServers(plan)) > 0
-	if needsRenewal {
-		if err := checkCellSupport(s.GetStatus(ctx), plan); err != nil {
-			return err
-		}
-	}
 	for _, group := range plan.groups {
 		if group.Shard == kv.CatalogShard {
 			if err := s.prepareRegistration(ctx, &plan, group); err != nil {
@@ -269,10 +282,8 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		defer cancel()
 		// After a failure the sequencer does this itself, once it finds that a journal is lost.
 		_ = s.Zones.GetLog().DiscardHistories(ctx)
-		// This refuses a copy before it takes locks. Only a member whose build lacks kv.Format5, and so ignores the receipt floor, relies on it.
-		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil && s.Catalog.GetState().GetFormat() < kv.Format5 {
-			fmt.Fprintf(output, "warning: create no zone for 10 minutes, because it could apply the copy of an earlier update: %v\n", err)
-		}
+		// This refuses a copy before it takes locks. After a failure the receipt floor still refuses it.
+		_ = s.Catalog.RefuseOlderSignatures(ctx, time.Time{})
 	}
 	return nil
 }

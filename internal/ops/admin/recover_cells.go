@@ -12,10 +12,8 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
-	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
-	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
 // A recovery drops log entries that a cell serves. A member of the shard's cell groups answers from the former log until it hears
@@ -52,19 +50,6 @@ func (s *Session) ListCellServers(plan RecoveryPlan) (servers []kv.ServerID) {
 	}
 	slices.Sort(servers)
 	return slices.Compact(servers)
-}
-
-// checkCellSupport fails if a server of the recovery runs a release that would restart its shard without the retired generations.
-func checkCellSupport(status *clusterstatus.Status, plan RecoveryPlan) error {
-	for _, server := range status.Servers {
-		isTarget := func(group *recovery.Group) bool {
-			return slices.ContainsFunc(group.Targets[:], func(target transport.Target) bool { return target.ID == server.ID })
-		}
-		if server.State != clusterstatus.ServerUnreachable && server.LatestFormat < kv.Format5 && slices.ContainsFunc(plan.groups, isTarget) {
-			return fmt.Errorf("nothing was changed: server %d runs an earlier release, whose recovery does not wait for the cells: upgrade it first", server.ID)
-		}
-	}
-	return nil
 }
 
 // listSilentCells returns the names of the cells with a retired group in the shards of plan, of which no quorum replies.
