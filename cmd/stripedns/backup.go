@@ -152,7 +152,8 @@ the parent must have one of them.
 After "shard recover", use --repair. It takes only the names of the recovered
 shards from the archive, keeps the later updates of all others, and changes no zone
 that is not damaged. If a selected zone is damaged, --replace does the same for the
-zones that exist, and so does its repetition until it has succeeded.
+zones that exist, and so does its repetition until it has succeeded, or until
+"shard accept-loss" or an import has replaced one of the damaged zones.
 
 A key or token that the cluster lacks, or has with another secret, may have been
 revoked or rotated since the backup. Unless the cluster is new, restore then

@@ -82,7 +82,7 @@ type State struct {
 	// DeletedSerials lists what the catalog knew of the serials of the latest deleted zones. It needs kv.Format5.
 	DeletedSerials []*Zone `cbor:",omitempty"`
 	// PendingRepairs lists the restores that have begun to repair damaged zones, and have not succeeded. It needs kv.Format5.
-	PendingRepairs []RepairID `cbor:",omitempty"`
+	PendingRepairs []PendingRepair `cbor:",omitempty"`
 	// TrustsGateways gives the gateways every TSIG key whose scope does not say otherwise.
 	TrustsGateways bool     `cbor:",omitempty"`
 	Receipts       Receipts `cbor:",omitzero"`

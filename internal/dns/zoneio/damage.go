@@ -108,6 +108,7 @@ func (c *Cluster) AcceptLoss(ctx context.Context, served *catalog.Zone, survivor
 	if served.IsSecondary() {
 		job.options.RefreshedID = served.ID
 	}
+	job.abandonsRepairs = true
 	_, err = job.runOrAbort(ctx, func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		content, err := job.readRepaired(ctx, options, func(r *repair) error {
 			err := r.addSurvivors(ctx, survivors)

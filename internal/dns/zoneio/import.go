@@ -118,7 +118,9 @@ func Check(ctx context.Context, source Source, options Options) (Summary, error)
 // A served zone is frozen as soon as the source has named it, so the replacement discards no update
 // that was acknowledged after that.
 func (c *Cluster) Import(ctx context.Context, source Source, options Options) (Summary, error) {
-	return (&importJob{Cluster: c, options: options, isNewInput: options.ExportedAt.IsZero()}).runOrAbort(ctx, source)
+	job := &importJob{Cluster: c, options: options, isNewInput: options.ExportedAt.IsZero()}
+	job.abandonsRepairs = job.isNewInput && options.RefreshedID == 0
+	return job.runOrAbort(ctx, source)
 }
 
 func (j *importJob) runOrAbort(ctx context.Context, source Source) (Summary, error) {
@@ -146,6 +148,8 @@ type importJob struct {
 	unterminated []zonefile.UnterminatedRecord
 	// isNewInput is false if the source is a backup or the served zone, whose content a cluster has accepted before.
 	isNewInput bool
+	// abandonsRepairs says that an operator replaces the zone, if it is damaged, by other means than a restore.
+	abandonsRepairs bool
 	// cancel ends the import when it loses its reservation.
 	cancel context.CancelCauseFunc
 	// staged is the present reservation, whose renewal stopRenewing ends.
@@ -196,6 +200,9 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 	// A restore and the acceptance of a loss do this once for all their zones.
 	if err == nil && j.isNewInput {
 		err = j.refuseUpdatesIfDamaged(ctx, j.replaced)
+	}
+	if err == nil && j.abandonsRepairs && j.replaced != nil {
+		err = j.Catalog.AbandonRepairs(ctx, j.replaced.ID)
 	}
 	if err == nil {
 		err = j.storeZone(ctx, content)

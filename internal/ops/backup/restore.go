@@ -23,6 +23,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
@@ -42,7 +43,8 @@ type RestoreOptions struct {
 	// Replace overwrites zones and credentials that exist. Without it, one that exists is an error.
 	Replace bool
 	// Repair restores only the damaged zones, and of those only the names in damaged shards. It restores no credential.
-	// If one of the selected zones is damaged, Replace treats the served zones in the same way, until it has succeeded.
+	// If one of the selected zones is damaged, Replace treats the served zones in the same way, until it has succeeded,
+	// or an import or zoneio.Cluster.AcceptLoss has replaced one of the damaged zones.
 	Repair bool
 	// WithCredentials restores, and WithoutCredentials skips, the credentials that the cluster lacks
 	// or holds with another secret or scope. Unless the cluster is new, one of the two must then be set.
@@ -104,8 +106,8 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 	if err := restore.prepareZones(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if options.Replace && restore.hasDamagedZone() {
-		if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), true); err != nil {
+	if damagedIDs := restore.listDamagedIDs(); options.Replace && len(damagedIDs) > 0 {
+		if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), damagedIDs); err != nil {
 			return Summary{}, fmt.Errorf("record the start of the repair: %w", err)
 		}
 	}
@@ -124,7 +126,7 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 	if err := errors.Join(errs...); err != nil || !restore.isRepairPending() {
 		return summary, err
 	}
-	if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), false); err != nil {
+	if err := cluster.Catalog.SetRepairPending(ctx, restore.getRepairID(), nil); err != nil {
 		return summary, fmt.Errorf("record the end of the repair: %w", err)
 	}
 	return summary, nil
@@ -134,6 +136,15 @@ func (r *restoration) hasDamagedZone() bool {
 	return slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
 }
 
+func (r *restoration) listDamagedIDs() (ids []kv.ZoneID) {
+	for _, zone := range r.zones {
+		if served := r.checkedState.FindZone(zone.Name); zone.isDamaged {
+			ids = append(ids, served.ID)
+		}
+	}
+	return ids
+}
+
 func (r *restoration) getRepairID() catalog.RepairID {
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%q %d %q", r.contents.ClusterID, r.contents.CreatedAt.UnixNano(), slices.Sorted(slices.Values(r.options.Zones)))
@@ -141,7 +152,7 @@ func (r *restoration) getRepairID() catalog.RepairID {
 }
 
 func (r *restoration) isRepairPending() bool {
-	return slices.Contains(r.cluster.Catalog.GetState().PendingRepairs, r.getRepairID())
+	return r.cluster.Catalog.GetState().IsRepairPending(r.getRepairID())
 }
 
 var errCredentialChanged = errors.New("another command has created, rotated or revoked it during the restore, so it stays as it is")
