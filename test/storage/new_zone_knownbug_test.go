@@ -29,12 +29,14 @@ func TestKnownBugN733NewZoneRefusesEveryUpdateAfterARecovery(t *testing.T) {
 		node.EmptyDataDir()
 		node.Restart()
 	}
+	var result harness.Result
 	harness.WaitUntil(t, "the shards are recovered", func() error {
-		if result := cluster.Execute("shard", "recover", "--accept-data-loss"); !strings.Contains(result.Stdout, "refuse DNS updates") {
+		if result = cluster.Execute("shard", "recover", "--accept-data-loss"); !strings.Contains(result.Stdout, "refuse DNS updates") {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
 	})
+	require.LessOrEqual(t, strings.Count(result.Stdout, ": recovered "), status.ShardCount*2/3, "expected intact shards: %s", result.Stdout)
 	for zoneIndex := range zoneCount {
 		zone, acknowledgedCount := fmt.Sprintf("new%d.", zoneIndex), 0
 		cluster.ImportZone(strings.ReplaceAll(harness.ExampleZone, "example.", zone))
