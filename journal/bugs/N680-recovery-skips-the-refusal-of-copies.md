@@ -10,7 +10,7 @@ rebuilds later gets it with its pages. The floor is the median of the five membe
 [N309](N309-replay-after-import.md). The [decision](../receipt-floor.md) has the options.
 
 **Cost.** A recovered shard answers SERVFAIL to DNS updates for 5 minutes, also if it only held the name in the zone's former import. A member of f74660f3 ignores the floor,
-so the former step stays.
+so the command [refuses such a member](N734-recovery-with-mixed-builds.md).
 
 **Tests.** `TestRecoveredShardsRefuseCopiesFromAClockThatIsAhead` and `TestReceiptFloorIgnoresTwoWrongClocks`. The tests that update a zone directly after a recovery
 now pass `--max-clock-lead=0s`, which refuses what the former step did. So do the adapted copies of the tester's two scripts, which expect an update within 20 s.
