@@ -39,7 +39,7 @@ A member below its leader's buffer cleared its table. That happened after a minu
 | Sums of bins to find the deleted keys | A scan may visit a key twice while the source changes, and only tables of the core have common bins. |
 | Scan for newer values, and keep a list of deletions | Chosen. One mechanism covers both bugs, and its bytes follow what was missed. |
 
-The list takes 24 bytes for each deletion, and at most 3 bytes for each key. It need not come from the source of the scan, so a fill first asks any trusted server for it. The first version gave up after one timeout, and a tester saw it clear tables on saturated cores. It now waits about 15 s for a silent server.
+The list takes 24 bytes for each deletion, and at most 3 bytes for each key. It need not come from the source of the scan, so a fill first asks any trusted server for it. The first version gave up after one timeout, and a tester saw it clear tables on saturated cores. It now waits 5 s for a silent server, once for all shards ([N751](bugs/N751-each-shard-waits-for-a-dead-server.md)).
 A foreign cell is never a source, because a digest would cost the core more than the changes do.
 
 **The member keeps serving.** Its view stays at the index at which it was exact, so no invalidation ends, and it is like any member that lags. The first version served the newer records

@@ -11,4 +11,4 @@ because that can be signed later, and a client's RRSIG record there counts as th
 
 **Cost.** Such updates were accepted before. A stripe of over 45 records takes two more passes in each evaluation. A leader of an earlier release does not check the limit.
 
-**Test.** `TestClientCannotAddMoreTypesThanBINDAccepts`.
+**Test.** `TestClientCannotAddMoreTypesThanBINDAccepts`. `TestSignedNameWithManyTypesStaysUpdatable` now imports its 700 types before its update changes each.

@@ -72,9 +72,12 @@ func waitForTruncation(t *testing.T, expected bool, processes ...*harness.Proces
 // waitForSavedEntries returns the content of the process's file of rules.
 func waitForSavedEntries(t *testing.T, process *harness.Process, expectedCount int) (content []byte) {
 	t.Helper()
-	testutil.WaitUntil(t, fmt.Sprintf("the file has %d entries", expectedCount), func() bool {
+	harness.WaitUntil(t, fmt.Sprintf("the file has %d entries", expectedCount), func() error {
 		content, _ = os.ReadFile(filepath.Join(process.LoadConfig().StateDir, "rules"))
-		return strings.Count(string(content), "Message") == expectedCount
+		if count := strings.Count(string(content), "Message"); count != expectedCount {
+			return fmt.Errorf("it has %d", count)
+		}
+		return nil
 	})
 	return content
 }
@@ -185,15 +188,18 @@ func TestRemovedRulesDoNotFillTheStore(t *testing.T) {
 	changeRule(t, cluster, "add", "--suffix", "www.example", "--action", "truncate", "--yes")
 	var entries []struct{ Message, Proof []byte }
 	require.NoError(t, json.Unmarshal(waitForSavedEntries(t, server, 1), &entries))
-	harness.KillAll(server)
+	harness.KillAll(cluster.Processes()...)
 	credentials := testutil.RequireValue(pki.LoadCredentials(server.LoadConfig().Credentials))
 	for len(entries) < capacity {
 		message := fmt.Appendf(nil, "stripedns rule 1\n"+`{"id": "%010x", "removed": true, "issued_at": %q, "retained_until": %q}`,
 			len(entries), time.Now().Format(time.RFC3339Nano), time.Now().Add(time.Hour).Format(time.RFC3339))
 		entries = append(entries, struct{ Message, Proof []byte }{message, testutil.RequireValue(credentials.Sign(message))})
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(server.LoadConfig().StateDir, "rules"), testutil.RequireValue(json.Marshal(entries)), 0o600))
-	server.Restart()
+	// Every process holds the removals, as after "rule remove".
+	for _, process := range cluster.Processes() {
+		require.NoError(t, os.WriteFile(filepath.Join(process.LoadConfig().StateDir, "rules"), testutil.RequireValue(json.Marshal(entries)), 0o600))
+	}
+	applyToAll(cluster.Processes(), restart)
 	// The newer half remains, with the checkpoint and the rule in force.
 	for _, process := range cluster.Processes() {
 		waitForSavedEntries(t, process, capacity/2+2)

@@ -230,12 +230,14 @@ func TestDNSSECLookalikesRestore(t *testing.T) {
 // The signatures of 700 types exceed the size limit of an RRset.
 func TestSignedNameWithManyTypesStaysUpdatable(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
-	anchor, gateway := signZone(t, cluster, "example."), cluster.Gateways[0]
-	var texts []string
+	// Only an import can give a name so many types. The update then changes each of them.
+	zone, texts := harness.ExampleZone+"many.example. 300 A 192.0.2.1\n", []string{}
 	for index := range 700 {
-		texts = append(texts, fmt.Sprintf(`many.example. 300 TYPE%d \# 1 00`, 1000+index))
+		prefix := fmt.Sprintf(`many.example. 300 TYPE%d \# 1 `, 1000+index)
+		zone, texts = zone+prefix+"01\n", append(texts, prefix+"00")
 	}
+	cluster := harness.Start(t, harness.Options{Zones: []string{zone}})
+	anchor, gateway := signZone(t, cluster, "example."), cluster.Gateways[0]
 	records := harness.ParseRecords(t, texts...)
 	addition, deletion := new(dns.Msg).SetUpdate("example."), new(dns.Msg).SetUpdate("example.")
 	addition.Insert(records)

@@ -15,6 +15,9 @@ const (
 	minDeletionCount = 4096
 )
 
+// A server that may remember the deletions is awaited for awaitFactor timeouts, and again after awaitAgainFactor.
+const awaitFactor, awaitAgainFactor = 5, 60
+
 // ErrDeletionsUnknown means that no trusted server remembers what a partial fill must delete.
 var ErrDeletionsUnknown = errors.New("no server remembers the deletions that the member has missed")
 
@@ -68,27 +71,38 @@ func (d *Deletions) readPage(since, base kv.Index, pageBytes int, page *cellwire
 }
 
 // chooseDeletionSource returns the first server that has offered the deletions, or nil. It sets Err if a quorum of the core serves the shard
-// without remembering them, and no other server may. A server that is silent or behind has until the timeout of the search is at its maximum.
-func (f *Fill) chooseDeletionSource(isTimeout bool) []source {
-	isAwaited, unknownCount := false, 0
+// without remembering them, and no other server is awaited.
+func (f *Fill) chooseDeletionSource(now time.Duration) []source {
+	var undecided []kv.ServerID
+	unknownCount := 0
 	for _, c := range f.search.candidates {
 		switch {
 		case !c.hasAnswered || c.status == cellwire.FillBehind:
-			isAwaited = true
+			undecided = append(undecided, c.server)
 		case c.status == cellwire.FillServed:
 			return []source{c.source}
-		case c.origin == homeGroup && c.status == cellwire.FillLacksDeletions:
-			unknownCount++
+		default:
+			delete(f.env.awaitedSince, c.server)
+			if c.origin == homeGroup && c.status == cellwire.FillLacksDeletions {
+				unknownCount++
+			}
 		}
 	}
-	switch {
-	case unknownCount < kv.Quorum:
-	case !isAwaited || isTimeout && f.timeoutFactor == maxTimeoutFactor:
+	if unknownCount >= kv.Quorum && !f.env.awaitServers(now, undecided) {
 		f.Err = ErrDeletionsUnknown
-	case isTimeout:
-		f.raiseTimeout()
 	}
 	return nil
+}
+
+// awaitServers reports whether one of servers, which are silent or behind, still has time. The fills of all shards share that time.
+func (e *Environment) awaitServers(now time.Duration, servers []kv.ServerID) (isAwaited bool) {
+	for _, server := range servers {
+		if since, isKnown := e.awaitedSince[server]; !isKnown || now-since > awaitAgainFactor*e.Timeout {
+			e.awaitedSince[server] = now
+		}
+		isAwaited = isAwaited || now-e.awaitedSince[server] < awaitFactor*e.Timeout
+	}
+	return isAwaited
 }
 
 // finishDeletionPage returns the tombstones of the page. After the last, the fill searches for the sources of its scan.

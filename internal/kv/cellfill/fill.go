@@ -38,6 +38,8 @@ type Environment struct {
 	roundTrips map[kv.ServerID]time.Duration
 	// silent holds the servers that have not answered their last search in time.
 	silent map[kv.ServerID]bool
+	// awaitedSince holds when a search for deletions began to wait for each server that has not decided one since.
+	awaitedSince map[kv.ServerID]time.Duration
 	// delay is the mean time that the pages for this server have spent in queues.
 	delay          time.Duration
 	sent, received pacer
@@ -98,7 +100,7 @@ type Fill struct {
 // NewFill returns a fill that has sent nothing.
 func (e *Environment) NewFill(log cellwire.Log, since, base kv.Index) *Fill {
 	if e.roundTrips == nil {
-		e.roundTrips, e.silent = map[kv.ServerID]time.Duration{}, map[kv.ServerID]bool{}
+		e.roundTrips, e.silent, e.awaitedSince = map[kv.ServerID]time.Duration{}, map[kv.ServerID]bool{}, map[kv.ServerID]time.Duration{}
 	}
 	return &Fill{
 		env: e, log: log, base: base, End: base, timeoutFactor: 1, Since: since, deletedUpTo: since, needsDeletions: since != 0,

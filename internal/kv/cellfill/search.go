@@ -104,9 +104,6 @@ func (f *Fill) handleSearchTimeout(now time.Duration) {
 		f.tryChooseSources(now)
 		return
 	}
-	if f.needsDeletions {
-		f.chooseDeletionSource(true)
-	}
 	if !s.hasCoreAnswered() {
 		// The core may be further away than the timeout.
 		f.raiseTimeout()
@@ -156,7 +153,7 @@ func (f *Fill) tryChooseSources(now time.Duration) {
 // A partial fill moves few bytes, and so always prefers its own group.
 func (f *Fill) chooseSources(now time.Duration) []source {
 	if f.needsDeletions {
-		return f.chooseDeletionSource(false)
+		return f.chooseDeletionSource(now)
 	}
 	s := f.search
 	isAwaited := func(origins ...origin) bool {
