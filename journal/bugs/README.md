@@ -547,8 +547,20 @@ The [README](../../README.md#known-issues) says which bugs are open.
 - [N715: a trim removed the latest serial, and the diff and the feed then refused the present one](N715-trim-removes-the-latest-serial.md)
 - [N720: a longer round trip to the core stopped the API of a cell](N720-longer-round-trip-stops-cell-api.md)
 - [N721: a permitted body could not cross a slow link from a cell](N721-large-body-on-a-slow-link.md)
+- [N730: `zone delete` fails with three full disks and one dead server](N730-zone-deletion-needs-a-catch-up.md)
+- [N731: `zone delete` fails with five running servers if the disks fill one after another](N731-needed-member-uses-its-last-space.md)
+- [N732: a busy zone gets no serial while one of two groups refuses all updates](N732-no-serial-after-the-space-timeout.md)
+- [N733: after `shard recover`, a new zone can refuse every DNS update for 5 minutes](N733-new-zone-refuses-updates.md)
+- [N734: with mixed builds, `shard recover` announced a refusal of copies that did not hold](N734-recovery-with-mixed-builds.md)
+- [N735: after an abandoned repair, `restore --replace` reverted nothing and exited with 0](N735-abandoned-repair-blocks-a-restore.md)
 - [N740: an undo restored nothing of a deleted name with over 45 types](N740-undo-refuses-many-types.md)
 - [N741: an undo restored the names that a DNAME record hid, and refused that record](N741-undo-exposes-hidden-names.md)
+- [N750: with the metadata group down, an update makes aliases and delegations fail](N750-update-breaks-stale-aliases.md)
+- [N751: the partial fill of each shard waited for a dead server](N751-each-shard-waits-for-a-dead-server.md)
+- [N752: after an interrupted partial fill the changed names fail, and the cell stays ready](N752-interrupted-partial-fill-stays-ready.md)
+- [N760: deleting a name that is no delegation disables the undo of every name below it](N760-deletion-at-a-parent-disables-undo.md)
+- [N761: a distant diff or undo cannot change the apex of a busy signed zone](N761-serials-block-a-signed-apex.md)
+- [N762: a distant export of a busy signed zone fails with "no serial yet"](N762-distant-export-of-a-busy-zone.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)
