@@ -10,4 +10,4 @@
 **Options.** None was built. An ancestor's ANY could count only if that ancestor has NS records now, or had some in or after the range.
 However, a note that exceeds `MaxNoteSize` is also ANY at the name of the stripe, in format 4 too, and it must protect every name below. The two cases need different notes first.
 
-**Test.** None. `zoneModel.isKept` must change with the fix.
+**Test.** `TestKnownBugN760DeletionOfAParentDisablesTheUndo`. `zoneModel.isKept` must change with the fix.
