@@ -262,14 +262,14 @@ func TestRefusedPartsWaitForSpace(t *testing.T) {
 		c.RunRounds(3)
 		serial := readSerial(t, c.Cluster)
 		refuseParts(store, kv.ClassClient, kv.ClassReplacement, kv.ClassSystem)
-		size := measureStoredHistory(c.Cluster)
-		for range 2 {
+		var sizes [2]int
+		for attempt := range sizes {
 			c.ClockOffset += waitDuration
 			_, err := c.Sequencer.RunRound(t.Context())
 			require.ErrorIs(t, err, kv.ErrDiskFull)
-			// The shards with room store their half of the round once, however often it is repeated.
-			require.Less(t, measureStoredHistory(c.Cluster), size+3*busyNameCount*busyTextSize/2)
+			sizes[attempt] = measureStoredHistory(c.Cluster)
 		}
+		require.LessOrEqual(t, sizes[1], sizes[0], "the repetition of a round has stored its parts again")
 		store.WriteHook = nil
 		c.RunRounds(4)
 		if waitDuration < spaceTimeout {
